@@ -51,7 +51,8 @@ run is live, and exactly the shown file afterwards.
 An installation that had been cut off made `apt-get` refuse, so `.ci/tools` failed, and its message wasn't in the end of the output.
 It now finishes such an installation first, and a failed run ends with the end of each failed job's log.
 
-## `a_restored_folder_does_not_undo_a_cancel`
+## The tests of restores, on a new SeaweedFS
 
-Alone, it failed 8 times in 8. A wait of 8 s for the cancel's note, in place of 3 s, didn't help: its new SeaweedFS took no write for
-some 13 s. So its first round showed the open `unnoted-cancel-undone-by-restore`. The same three rounds now run in the other order.
+It takes its very first put at once, and then holds up each other for as long as 13 s, until it is 15 s old. So one put was no proof
+that it was ready, and the Rust tests and the cases now make two. That stall showed two real bugs, `unnoted-cancel-undone-by-restore`
+and `late-keeper-repeats-once`. Each now has a test that needs no stall.

@@ -1,11 +1,12 @@
 # submit-fails-at-own-dangling-link
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model, testing the fix of `upload-link-still-dangles`.
-- **How it showed.** A glob with `optional: true` goes through an uploaded link to a folder that hasn't been built yet. `run`
-  finds no files and succeeds, as `submit` did in 0.3.0, but `submit` now fails.
-- **Promise.** SVC-9.
-- **Likely cause.** `check_links` (crates/storage/src/uploaded.rs) isn't told which links dangle for the submitter too.
-- **Test.** `checks/open-bugs/tests/submit-fails-at-own-dangling-link`, which is expected to fail.
+- **Found by:** a model, testing the fix of `upload-link-still-dangles`.
+- **How it showed:** A glob with `optional: true` goes through an uploaded link to a folder that hasn't been built yet. `run`
+  finds no files and succeeds, but `submit` fails.
+- **Cause:** The root wasn't told which links dangle for the submitter too.
+- **Fix:** Such a link has a comment in the upload. Unpacking lists them beside the run's own folder, and the root lets those
+  pass.
+- **Test:** `checks/cases/submit-fails-at-own-dangling-link`.
+- **Cost:** 1 KiB of the upload for each such link.

@@ -1,14 +1,12 @@
 # upgrade-breaks-rerun-upload
 
-Status: open
-Part: 3
+Status: fixed
 
-- **Found by** a model.
-- **How it showed.** After an upgrade, no run of 0.2.0 that has an upload can be run again, though the service still holds
-  that upload.
-- **Likely cause.** crates/service/src/queue/uploads.rs:89 looks for parts under their team's names. Earlier releases named
-  them by their hashes alone, which only `unpack` (line 112) allows for.
-- **Elsewhere.** a run of the first 0.1.0 has no team, so earlier.rs:12 refuses its rerun with "your team has no run".
-- **Tried.** Nothing yet.
-- **A fix to try.** in `rerun`, link an earlier run's parts under the new names.
-- **Test.** `checks/open-bugs/tests/upgrade-breaks-rerun-upload`, which is expected to fail.
+- **Found by:** a model.
+- **How it showed:** After an upgrade, no run of 0.2.0 that has an upload can be run again, though the service still holds that
+  upload.
+- **Cause:** A new run's parts are named after its team, and that release named them by their hashes alone.
+- **Fix:** A rerun first copies them to the new names.
+- **Test:** `a_part_that_is_named_by_its_hash_alone_serves_a_new_run_only_through_a_run_of_that_time`
+  (crates/service/src/queue/uploads.rs).
+- **Cost:** Such an upload is stored twice until the earlier run expires.

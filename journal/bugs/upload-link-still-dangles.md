@@ -9,4 +9,4 @@ Status: fixed
 - **Cause:** Only `submit` looked for such links, and only for programs with `links_to`.
 - **Fix:** The root fails by name when a source's path goes through an uploaded link that leads nowhere. No `try` catches that.
 - **Test:** `checks/cases/upload-link-still-dangles`.
-- **Cost:** It also fails for a link that dangles for the submitter too, which the service can't tell.
+- **Cost:** It caused `submit-fails-at-own-dangling-link`.

@@ -2,7 +2,7 @@
 //!
 //! | Below the state | Content |
 //! |---|---|
-//! | `keeper` | The name of the last term in which a root was started. |
+//! | `keeper` | The name of the last term in which a root was started. A write that lands late may bring back an earlier one. |
 //! | `heirs/TERM` | Who has taken the run from that term. The first to write it wins, and does so before it fences. |
 //! | `heirs/TERM.queued` | Another service has accepted the run since that term, and may have yet to start it. |
 //! | `endings/TERM` | How the run ended in that term. Its root writes it, since its service may be down. |
@@ -10,10 +10,13 @@
 use offshoot_core::Outcome;
 use offshoot_s3::{Object, Result, notes, wait};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 
 pub const TAKEN_OVER: &str = "another service took it over, or it was resumed elsewhere";
-/// The keeper of a run that has been resumed by hand.
+/// How the keeper's name starts if the run has been resumed by hand.
 const BY_HAND: &str = "by-hand";
+/// How the note of a [`Heir::ByHand`] starts if it names the next keeper. Releases before 0.4.0 named none.
+const TAKEN_FOR: &[u8] = b"by hand, for ";
 
 /// One stay of a run in the care of one service, or of one replica. No root starts in a term that has an heir.
 /// Stored notes, file names and database columns call it a `turn`.
@@ -71,16 +74,21 @@ impl Term {
 
     /// Names the heir unless there is one, and gives whichever was named first.
     pub fn propose_heir(&self, heir: &Heir) -> Result<Heir> {
-        if wait(Object::parse(self.heir_url())?.write_if_new([heir.note().into()]))? {
-            return Ok(heir.clone());
+        self.propose(heir.note())
+    }
+
+    fn propose(&self, note: Vec<u8>) -> Result<Heir> {
+        if wait(Object::parse(self.heir_url())?.write_if_new([note.clone().into()]))? {
+            return Ok(Heir::parse(note));
         }
         Ok(self.heir()?.unwrap_or(Heir::Barred))
     }
 
-    /// Ends this term and all that have been inherited from it, but for `own`.
-    fn end_by_hand(mut self, own: Option<&Self>) -> Result<()> {
-        while Some(&self) != own
-            && let Heir::Term(next) = self.heir()?.map_or_else(|| self.propose_heir(&Heir::ByHand), Ok)?
+    /// Ends this term and all that have been inherited from it, but for the next `keeper`.
+    fn end_by_hand(mut self, keeper: &Self) -> Result<()> {
+        let note = [TAKEN_FOR, keeper.name.as_bytes()].concat();
+        while self != *keeper
+            && let Heir::Term(next) = self.heir()?.map_or_else(|| self.propose(note.clone()), Ok)?
         {
             self.name = next;
         }
@@ -102,6 +110,26 @@ impl Term {
 
     /// The last in which a root was started.
     pub fn last(state: &str) -> Result<Option<Self>> {
+        Self::noted_keeper(state)?.map(Self::last_successor).transpose()
+    }
+
+    /// No heir is ever overwritten, so they lead from a keeper that a late write has brought back to the true one.
+    fn last_successor(mut self) -> Result<Self> {
+        let (mut term, mut seen) = (self.clone(), HashSet::new());
+        while seen.insert(term.name.clone())
+            && let Some(note) = notes::read(&term.heir_url())?
+        {
+            if let Some(name) = note.strip_prefix(TAKEN_FOR) {
+                self.name = String::from_utf8_lossy(name).into();
+                term = self.clone();
+            } else if let Heir::Term(next) = Heir::parse(note) {
+                term.name = next;
+            }
+        }
+        Ok(self)
+    }
+
+    fn noted_keeper(state: &str) -> Result<Option<Self>> {
         let name = notes::read(&keeper_url(state))?;
         Ok(name.map(|name| Self { state: state.into(), name: String::from_utf8_lossy(&name).into() }))
     }
@@ -127,14 +155,17 @@ impl Term {
 /// Ends the term of the run's last keeper, so that it won't take the run back. False if `own` has ended instead.
 pub fn succeed(state: &str, own: Option<&Term>) -> Result<bool> {
     // In this order, since a keeper that came after `own` was its heir first.
-    let keeper = Term::last(state)?;
+    let noted = Term::noted_keeper(state)?;
+    let keeper = if noted.as_ref() == own { None } else { noted.clone().map(Term::last_successor).transpose()? };
     if own.map(Term::has_heir).transpose()? == Some(true) {
         return Ok(false);
     }
-    if keeper.as_ref() != own {
-        keeper.map(|keeper| keeper.end_by_hand(own)).transpose()?;
+    if noted.as_ref() != own {
+        let by_hand = || Term { state: state.into(), name: format!("{BY_HAND}-{:x}", offshoot_os::random_id()) };
+        let own = own.cloned().unwrap_or_else(by_hand);
+        keeper.map(|keeper| keeper.end_by_hand(&own)).transpose()?;
         // So the last keeper also knows that what the run has staged is no longer its to discard.
-        own.unwrap_or(&Term { state: state.into(), name: BY_HAND.into() }).begin()?;
+        own.begin()?;
     }
     Ok(true)
 }
@@ -148,8 +179,7 @@ pub fn note_end_by_hand(state: &str, incarnation: u32, outcome: &Outcome) -> Res
 pub fn is_held_by_hand(state: &str) -> crate::error::Result<bool> {
     use crate::error::Error;
     let Some(keeper) = Term::last(state).map_err(Error::invalid)? else { return Ok(false) };
-    // An earlier root's write of `keeper` may land late, but an heir is never overwritten.
-    if keeper.name != BY_HAND && keeper.heir().map_err(Error::invalid)? != Some(Heir::ByHand) {
+    if !keeper.name.starts_with(BY_HAND) && keeper.heir().map_err(Error::invalid)? != Some(Heir::ByHand) {
         return Ok(false);
     }
     let Some((record, incarnation)) = offshoot_storage::last_root(state.as_ref()).map_err(Error::invalid)? else {

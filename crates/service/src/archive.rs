@@ -25,6 +25,8 @@ const SYNCS_MAX: usize = 256;
 /// The comments of an entry that is an output by itself, and of one that `append` has made without `replace: true`.
 pub(crate) const OUTPUT_COMMENT: &[u8] = b"offshoot: output";
 pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
+/// That of an uploaded link which leads nowhere for the submitter.
+const DANGLING_COMMENT: &[u8] = b"offshoot: dangling";
 /// That of a folder in a tree which holds nothing but the way to other outputs.
 pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
 
@@ -170,6 +172,9 @@ impl Packing {
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
                 let target = source.read_link().map_err(about(source))?;
+                if !self.given.is_empty() && matches!(source.try_exists(), Ok(false)) {
+                    archive.append_pax_extensions([("comment", DANGLING_COMMENT)])?;
+                }
                 append_link(archive, header_of(&file), tar::EntryType::Symlink, name, &target)
             } else if first != name {
                 append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
@@ -394,12 +399,13 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
     }
 }
 
-/// Returns once all is on disk. Nothing is written outside the folder, or through a link that leaves it.
-pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<()> {
+/// Returns once all is on disk. Nothing is written outside the folder, or through a link that leaves it. Gives the
+/// names of the links that dangled where they were packed.
+pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::create_dir_all(folder)?;
     let (folder, disk) = (&folder.canonicalize()?, offshoot_os::DiskWatch::begin(folder));
     // Only the descriptor that has written a file is sure to hear that a write has failed.
-    let (mut unsynced, mut count) = (Vec::<fs::File>::new(), 0);
+    let (mut unsynced, mut count, mut dangling) = (Vec::<fs::File>::new(), 0, Vec::new());
     let sync = |files: &mut Vec<fs::File>| files.drain(..).try_for_each(|file| file.sync_all());
     read(parts, |archive| {
         // Only the service's user can enter a run's folder, so a setuid file gives nobody a new right.
@@ -408,7 +414,12 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         for entry in archive.entries()? {
             match entry? {
                 entry if entry.header().entry_type().is_dir() => folders.push(entry),
-                entry => unsynced.extend(unpack_entry(entry, folder)?),
+                mut entry => {
+                    if entry.header().entry_type().is_symlink() && comment_of(&mut entry)? == DANGLING_COMMENT {
+                        dangling.push(plain(&entry.path()?));
+                    }
+                    unsynced.extend(unpack_entry(entry, folder)?);
+                }
             }
             count += 1;
             if unsynced.len() > SYNCS_MAX {
@@ -420,15 +431,20 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         folders.into_iter().try_for_each(|entry| unpack_entry(entry, folder).map(drop))
     })?;
     match disk.filter(|_| count > SYNCS_MAX) {
-        Some(disk) => disk.sync(),
-        None => sync(&mut unsynced).and_then(|()| sync_folders(folder)),
+        Some(disk) => disk.sync()?,
+        None => sync(&mut unsynced).and_then(|()| sync_folders(folder))?,
     }
+    Ok(dangling)
+}
+
+pub(crate) fn plain(name: &Path) -> PathBuf {
+    name.components().filter(|part| matches!(part, Component::Normal(_))).collect()
 }
 
 /// `folder` is canonical. Gives a plain file, still open.
 fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<Option<fs::File>> {
     let (name, kind) = (entry.path()?.into_owned(), entry.header().entry_type());
-    let path = folder.join(PathBuf::from_iter(name.components().filter(|part| matches!(part, Component::Normal(_)))));
+    let path = folder.join(plain(&name));
     if path == folder || name.components().any(|part| part == Component::ParentDir) {
         return Ok(None);
     }

@@ -1,12 +1,12 @@
 //! What an archive holds, without what differs from one checkout to the next: times, folders, `.git`, and modes but for
 //! the owner's right to run a file.
 
-use crate::archive;
+use crate::archive::{self, plain};
 use bytes::Bytes;
 use offshoot_os::path_bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 const OWNER_EXECUTES: u32 = 0o100;
 
@@ -79,8 +79,4 @@ impl Contents {
         names.iter().for_each(|name| _ = self.0.remove(name));
         self
     }
-}
-
-fn plain(name: &Path) -> PathBuf {
-    name.components().filter(|part| matches!(part, Component::Normal(_))).collect()
 }

@@ -128,9 +128,15 @@ pub fn remove(state: &str, is_final: bool) -> Result {
 }
 
 /// A restored queue may have a run that has expired since. It blocks.
-pub fn check_not_removed(state: &str) -> Result {
-    if is_url(state) && notes::read(&removal_url(state)).map_err(Error::cannot("look for the run's expiry"))?.is_some()
-    {
+pub fn check_not_removed(state: &str, has_succeeded: bool) -> Result {
+    let lacks =
+        |report: Report| wait(async { Series::at(&report.url(state))?.index().await }).map(|index| index.end == 0);
+    // Release 0.3.0 noted no removal. But a run that has succeeded had events.
+    let is_removed = || -> offshoot_s3::Result<_> {
+        Ok(notes::read(&removal_url(state))?.is_some()
+            || has_succeeded && lacks(Report::Events)? && lacks(Report::Stdout)?)
+    };
+    if is_url(state) && is_removed().map_err(Error::cannot("look for the run's expiry"))? {
         return Err(Error::Conflict("the run has expired, as before a restore, and its output was removed".into()));
     }
     Ok(())

@@ -12,10 +12,12 @@ use offshoot_os::{file_identity, path_bytes, read_at};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::fs::{File, Metadata};
-use std::io;
-use std::path::Path;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 const CHECKS_AT_ONCE_MAX: usize = 16;
+/// The extension of the list of [such links](has_always_dangled), which is beside the upload's folder.
+const DANGLING: &str = "dangling";
 
 /// The files whose content this root has checked, by their inodes and times.
 pub struct Checked {
@@ -60,7 +62,8 @@ pub fn check_links(root: &Root, path: &Path) -> Result<()> {
     for part in path.ancestors().take_while(|part| root.uploaded.get().is_some() && is_absent(part)) {
         let part = part.components().as_path();
         let link = part.symlink_metadata().ok().filter(|it| it.is_symlink() && !root.footprint.has_written(part));
-        if let Some(name) = link.and_then(|link| name_of(root, part, &link)) {
+        if let Some(name) = link.and_then(|link| name_of(root, part, &link)).filter(|_| !has_always_dangled(root, part))
+        {
             return Err(Fault::Trouble(format!(
                 "the uploaded link `{}` leads nowhere at the service. Make it relative and --upload what it leads to \
                  too, or leave it out",
@@ -69,6 +72,29 @@ pub fn check_links(root: &Root, path: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether an uploaded link led nowhere for the submitter either.
+fn has_always_dangled(root: &Root, link: &Path) -> bool {
+    let look = || {
+        let folder = root.uploaded.get()?;
+        let name = link.parent()?.canonicalize().ok()?.strip_prefix(folder).ok()?.join(link.file_name()?);
+        let listed = std::fs::read(folder.with_extension(DANGLING)).ok()?;
+        Some(listed.split(|&byte| byte == 0).any(|listed| listed == path_bytes(&name)))
+    };
+    look() == Some(true)
+}
+
+impl crate::Store {
+    /// Names the links in an upload's `folder` that lead nowhere for its submitter.
+    pub fn note_dangling_links(folder: &Path, names: &[PathBuf]) -> io::Result<()> {
+        let list = Vec::from_iter(names.iter().map(|name| path_bytes(name))).join(&0);
+        if list.is_empty() {
+            return Ok(());
+        }
+        let mut file = File::create(folder.with_extension(DANGLING))?;
+        file.write_all(&list).and_then(|()| file.sync_data())
+    }
 }
 
 /// Names the checksum of the uploaded file that an output has replaced.

@@ -1,9 +1,10 @@
 //! Runs that have gone on behind their queue's back: elsewhere while they waited, or since its backup.
 
 use crate::approvals::await_waiting;
-use crate::object_storage::seaweed;
+use crate::object_storage::{seaweed, settings};
 use crate::replicas::with_shared;
 use crate::support::{Process, Service, answer, assert_contains, eventually};
+use object_store::ObjectStoreExt;
 
 const DEPLOY: &str = r#"
     let check = sh('''echo >> "$G.starts"; while [ -e "$G.hold" ]; do sleep 0.05; done''', env: { G: gate }, after: [go])
@@ -17,6 +18,10 @@ const RESTORE: &str = "rm -r .offshoot; cp -a backup .offshoot; rm -r backup";
 fn deploy(service: &Service, go: &str) -> String {
     service.write("p.flow", &format!("treatment main(gate: String) {{ let go = {go} {DEPLOY} }}"));
     service.command(&["submit", "p.flow", &service.gate("a")], 0).0.trim().into()
+}
+
+fn bucket() -> object_store::aws::AmazonS3 {
+    seaweed::client_for(&settings().iter().find(|(name, _)| *name == "AWS_ENDPOINT_URL").unwrap().1)
 }
 
 fn restart(service: &mut Service, script: &str, options: &[&str]) {
@@ -67,29 +72,65 @@ fn a_waiting_run_that_went_on_at_another_service_is_not_taken_back() {
     });
 }
 
-fn again_is_not_restored(options: &[&str]) {
+/// `after_ending` is given the run's id.
+fn again_is_not_restored(options: &[&str], mut after_ending: impl FnMut(&str)) {
     let mut service = Service::new(options);
     service.write("a.fail", "");
     let id = deploy(&service, AT_ONCE);
     service.expect(&id, "failed");
+    after_ending(&id);
     restart(&mut service, "true", &[options, &["--concurrency=0"]].concat());
     service.command(&["submit", "--resume", &id, "--again", "sh"], 0);
     for script in [BACK_UP, RESTORE] {
         restart(&mut service, script, options);
         let run = service.expect(&id, "failed");
         assert_eq!(service.read("a.deployed"), "\n\n", "{run}");
+        after_ending(&id);
     }
 }
 
 #[test]
 fn a_backup_does_not_bring_back_a_spent_again() {
-    again_is_not_restored(&[]);
+    again_is_not_restored(&[], |_| {});
 }
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
 fn a_backup_does_not_bring_back_an_again_that_the_store_knows_to_be_spent() {
-    seaweed::with_bucket(|| again_is_not_restored(&["--state=s3://test/spent"]));
+    seaweed::with_bucket(|| again_is_not_restored(&["--state=s3://test/spent"], |_| {}));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_late_write_of_the_first_keeper_does_not_bring_back_a_spent_again() {
+    let mut first = None;
+    let land_late = |id: &str| {
+        let key = format!("late-keeper/{id}/keeper").into();
+        let now = seaweed::block_on(async { bucket().get(&key).await?.bytes().await }).unwrap();
+        seaweed::block_on(bucket().put(&key, first.get_or_insert(now).clone().into())).unwrap();
+    };
+    seaweed::with_bucket(|| again_is_not_restored(&["--state=s3://test/late-keeper"], land_late));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_cancel_is_taken_without_the_store_but_confirmed_only_with_it() {
+    const IDLE: &[&str] = &["--state=s3://test/unnoted", "--concurrency=0"];
+    seaweed::with_bucket(|| {
+        let mut service = Service::new(IDLE);
+        let id = deploy(&service, AT_ONCE);
+        service.environment.push(("AWS_SECRET_ACCESS_KEY", "refused".into()));
+        restart(&mut service, BACK_UP, IDLE);
+        service.order(&id, "cancel", 503);
+        assert_eq!(service.get(&format!("/v1/runs/{id}"))["cancelling"], true);
+        service.environment.clear();
+        restart(&mut service, "true", IDLE);
+        service.expect(&id, "cancelled");
+        service.order(&id, "cancel", 200);
+        restart(&mut service, RESTORE, &IDLE[..1]);
+        service.expect(&id, "cancelled");
+        assert_eq!(service.read("a.deployed"), "");
+    });
 }
 
 #[test]
@@ -97,8 +138,7 @@ fn a_backup_does_not_bring_back_an_again_that_the_store_knows_to_be_spent() {
 fn a_restored_folder_does_not_undo_a_cancel() {
     const STATE: &str = "--state=s3://test/undone";
     seaweed::with_bucket(|| {
-        // A new SeaweedFS takes no write for its first seconds, which only a root waits out.
-        for (before, after) in [(1, 1), (0, 1), (0, 0)] {
+        for (before, after) in [(0, 0), (0, 1), (1, 1)] {
             let mut service = Service::new(&[STATE, &format!("--concurrency={before}")]);
             service.write("a.hold", "");
             let id = deploy(&service, AT_ONCE);
@@ -127,10 +167,18 @@ fn a_run_that_has_expired_since_its_backup_gives_no_empty_output() {
         restart(&mut service, BACK_UP, &[STATE, "--keep-for=1s", "--keep-unfetched-for=1s"]);
         eventually("the expiry", || service.text("/metrics").contains("expired_total 1").then_some(()));
         restart(&mut service, RESTORE, &[STATE]);
-        for file in ["stdout", "outputs"] {
-            let request = service.request(reqwest::Method::GET, &format!("/v1/runs/{id}/{file}"));
-            assert_contains(answer(request, 409), "has expired");
-        }
+        let expect_refusals = || {
+            for file in ["stdout", "outputs"] {
+                let request = service.request(reqwest::Method::GET, &format!("/v1/runs/{id}/{file}"));
+                assert_contains(answer(request, 409), "has expired");
+            }
+        };
+        expect_refusals();
+        // Release 0.3.0 left no such note.
+        let note = format!("expired-since/{id}/endings/expired").into();
+        seaweed::block_on(bucket().head(&note)).unwrap();
+        seaweed::block_on(bucket().delete(&note)).unwrap();
+        expect_refusals();
     });
 }
 

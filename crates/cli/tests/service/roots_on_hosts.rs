@@ -94,6 +94,17 @@ fn roots_keep_to_their_own_places_and_a_run_that_needs_the_services_machine_stay
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_sees_none_of_the_gpus_that_its_host_hands_out() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (replica, _host) = (&fleet.replica, fleet.host("a", &["--gpu-devices=0,1"]));
+        replica.write("p.flow", r#"treatment main() { sh('''echo "[${CUDA_VISIBLE_DEVICES-all}]"''') | stdout() }"#);
+        assert_eq!(replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0).0, "[]\n");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn a_lost_hosts_root_is_replaced_on_another() {
     with_shared(|shared| {
         let fleet = Fleet::start(&shared, &[]);

@@ -107,7 +107,7 @@ pub async fn stdout(
     let (run, folder) = app.runs.find(&id).await?;
     if run.status == RunStatus::Ended(Status::Succeeded) && crate::reports::are_in_store(&folder, &run.state) {
         let state = run.state.clone();
-        blocking(move || crate::reports::check_not_removed(&state)).await?;
+        blocking(move || crate::reports::check_not_removed(&state, true)).await?;
     }
     let mut response = send(app, id, Report::Stdout, reading).await?;
     // Some may have been printed by hand, on another machine or after a backup.

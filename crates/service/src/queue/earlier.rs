@@ -3,7 +3,8 @@
 use super::rows::{self, Row};
 use super::{Owner, Queue};
 use crate::model::{Rerun, Run, Submission};
-use crate::{Error, Result, reuse};
+use crate::{Error, Result, blocking, reuse};
+use std::sync::Arc;
 
 impl Queue {
     /// Another team's run looks like none.
@@ -32,7 +33,7 @@ impl Queue {
 
     /// It supersedes nothing, since it may be of an older version than the group's other runs.
     pub async fn rerun(
-        &self,
+        self: &Arc<Self>,
         id: String,
         Rerun { parameters, mut secrets, reuse }: Rerun,
         owner: &Owner,
@@ -57,6 +58,9 @@ impl Queue {
                 || Error::Invalid(format!("the secret `{place}` was sent with that run, and must be given again"));
             secrets.insert(place.clone(), value.ok_or_else(lacking)?);
         }
+        let (queue, edition, parts) =
+            (self.clone(), self.edition(&run.id).await?, Vec::from_iter(earlier.parts().cloned()));
+        blocking(move || queue.uploads.carry_over(edition, &run.team, &parts)).await?;
         Ok(Submission { parameters, secrets, reuse: reuse.then_some(run.id), supersede: false, ..earlier })
     }
 }

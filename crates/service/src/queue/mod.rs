@@ -329,7 +329,7 @@ impl Queue {
         };
         let (row, is_new, superseded) = self.change_and_follow_up(&id, insert).await?;
         for row in superseded {
-            self.note_cancel(&row).await?;
+            self.try_to_note_cancel(&row).await?;
         }
         if !is_new {
             return Ok((self.answer_repeat(row, upload).await?, false));
@@ -427,10 +427,9 @@ impl Queue {
 
     pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
         let row = self.row(id).await?;
-        if !row.run.status.is_over() {
-            self.note_cancel(&row).await?;
-        }
-        let noted = Stage::of(&row);
+        // Without replicas, an earlier request may have ended the run, and failed to note that.
+        let is_noted = if row.run.status.is_over() { self.is_shared() } else { self.try_to_note_cancel(&row).await? };
+        let noted = is_noted.then(|| Stage::of(&row));
         let (queue, may_have_begun) = (self.clone(), self.may_have_begun(row).await);
         let cancel = move |db: &dyn Db, id: &str| {
             db.confirm_reads()?;
@@ -442,7 +441,7 @@ impl Queue {
         };
         let row = self.change_and_follow_up(id, cancel).await?;
         let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
-        if is_cancelled && Stage::of(&row) != noted {
+        if is_cancelled && Some(Stage::of(&row)) != noted {
             self.note_cancel(&row).await?;
         }
         if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {

@@ -1,5 +1,5 @@
 //! What replicas note of a run in their bucket before they confirm it, since a restored database may lack it. Without
-//! replicas only a cancel is noted, and only if the store answers promptly.
+//! replicas only a cancel is noted.
 
 use super::database::{Db, from_json};
 use super::rows::{self, Row};
@@ -75,12 +75,15 @@ impl Queue {
 
     pub(super) async fn note_cancel(&self, row: &Row) -> Result {
         let json = serde_json::to_vec(&Stage::of(row)).expect("a stage is plain data");
-        let note = self.with_note(RunNote::Cancel, &row.run.id, |url| notes::write(url, json));
+        self.with_note(RunNote::Cancel, &row.run.id, |url| notes::write(url, json)).await
+    }
+
+    /// Without replicas, a store that is away doesn't keep a run from stopping. Says whether the cancel was noted.
+    pub(super) async fn try_to_note_cancel(&self, row: &Row) -> Result<bool> {
         if self.is_shared() {
-            return note.await;
+            return self.note_cancel(row).await.map(|()| true);
         }
-        _ = tokio::time::timeout(super::GLANCE_TIME_MAX, note).await;
-        Ok(())
+        Ok(matches!(tokio::time::timeout(super::GLANCE_TIME_MAX, self.note_cancel(row)).await, Ok(Ok(()))))
     }
 
     /// Whether it has been cancelled, and not resumed since.

@@ -64,6 +64,7 @@ impl Queue {
             default_cache: self.options.data.join("cache"),
             host_scratch: None,
             pass_env: &[],
+            hides_gpus: false,
             bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
             shared_paths: &self.options.shared_path,
             // A store knows that itself, unless the run was moved there.

@@ -92,6 +92,18 @@ impl Uploads {
         })
     }
 
+    /// Gives the parts of an earlier release's run the names that a new run needs. One that is gone is passed over.
+    pub fn carry_over(&self, edition: Release, team: &str, ids: &[String]) -> Result {
+        let pairs = stored_names(edition, team, ids)?.into_iter().zip(names(team, ids)?);
+        for (old, new) in pairs.filter(|(old, new)| old != new) {
+            match self.read(&[old]).remove(0) {
+                Err(error) if error.kind() == NotFound => {}
+                part => self.write(&new, &part.map_err(Error::cannot("read the upload"))?)?,
+            }
+        }
+        Ok(())
+    }
+
     pub fn check(&self, team: &str, submission: &Submission) -> Result {
         match self.sizes(&names(team, submission.parts())?)?.into_iter().sum::<Option<u64>>() {
             None => Err(Error::Invalid(UNKNOWN.into())),
@@ -120,7 +132,8 @@ impl Uploads {
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
-            archive::unpack(self.joined(&index, &bodies)?, &fresh).and_then(|()| fs::rename(&fresh, folder))
+            let dangling = archive::unpack(self.joined(&index, &bodies)?, &fresh)?;
+            offshoot_storage::Store::note_dangling_links(folder, &dangling).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);
@@ -252,5 +265,24 @@ pub async fn keep_sweeping(queue: Arc<Queue>) {
         };
         _ = sweep.await.inspect_err(|error| log!("{error}"));
         tokio::time::sleep(SWEEP_PERIOD).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_that_is_named_by_its_hash_alone_serves_a_new_run_only_through_a_run_of_that_time() {
+        let (data, id) = (tempfile::tempdir().unwrap(), blake3::hash(b"part").to_string());
+        let uploads = Uploads::at(data.path(), None, u64::MAX).unwrap();
+        fs::create_dir(&uploads.folder).unwrap();
+        uploads.write(&id, b"part").unwrap();
+        let submission = Submission { upload: vec![id], ..Submission::default() };
+        let serves = |edition| {
+            uploads.carry_over(edition, "team", &submission.upload).unwrap();
+            uploads.check("team", &submission).is_ok()
+        };
+        assert_eq!([Release::V0_3, Release::V0_2].map(serves), [false, true]);
     }
 }

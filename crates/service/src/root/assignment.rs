@@ -81,6 +81,8 @@ pub struct Site<'a> {
     pub host_scratch: Option<PathBuf>,
     /// A host's `--pass-env`.
     pub pass_env: &'a [String],
+    /// The machine's GPUs are only for the engines that ask for them.
+    pub hides_gpus: bool,
     /// Of the runs under the service's `--state`.
     pub bulletin: Option<PathBuf>,
     pub shared_paths: &'a [PathBuf],
@@ -219,6 +221,7 @@ impl Assignment {
         command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &self.team);
         command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, self.priority.to_string());
         command.envs((!site.pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, site.pass_env.join(","))));
+        command.envs(site.hides_gpus.then_some(("CUDA_VISIBLE_DEVICES", "")));
         command.arg("--cache-limit").arg(format!("{}B", self.cache_limit));
         command.arg("--log-limit").arg(format!("{}B", self.log_limit));
         command.arg("--listen").arg(site.listen.to_string()).arg("--")

@@ -204,6 +204,7 @@ impl Keeper {
             default_cache: self.data.join("cache"),
             host_scratch: self.data.parent().map(Path::to_owned),
             pass_env: &self.options.pass_env,
+            hides_gpus: !self.options.gpu_devices.is_empty(),
             bulletin: Some(bulletin),
             shared_paths: &[],
             may_have_begun: false,

@@ -45,14 +45,16 @@ impl Server {
         command.args(flags.as_flattened().iter().zip(&ports).map(|(flag, port)| format!("{flag}={port}")));
         let process = command.stdout(Stdio::null()).spawn().expect("`weed` is on PATH");
         let mut server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), _folder: folder };
-        // An administrator's first put makes the bucket.
+        // An administrator's first put makes the bucket. The server then holds up every other until it is 15 s old.
         let (client, started) = (client_for(&server.endpoint), Instant::now());
-        while let Err(error) = block_on(client.put(&"ready".into(), vec![1; 1 << 20].into())) {
-            assert!(started.elapsed() < START_TIME_MAX, "{error}");
-            if server.process.try_wait().unwrap().is_some() {
-                return None;
+        for _ in 0..2 {
+            while let Err(error) = block_on(client.put(&"ready".into(), vec![1; 1 << 20].into())) {
+                assert!(started.elapsed() < START_TIME_MAX, "{error}");
+                if server.process.try_wait().unwrap().is_some() {
+                    return None;
+                }
+                std::thread::sleep(Duration::from_millis(100));
             }
-            std::thread::sleep(Duration::from_millis(100));
         }
         Some(server)
     }
@@ -84,7 +86,7 @@ pub fn with_bucket_behind(lead_to: impl FnOnce(&str) -> Vec<(&'static str, Strin
     crate::in_own_process(set_up, test);
 }
 
-fn client_for(endpoint: &str) -> AmazonS3 {
+pub fn client_for(endpoint: &str) -> AmazonS3 {
     let builder = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true).with_bucket_name("test");
     builder.with_access_key_id(KEY).with_secret_access_key(SECRET).build().unwrap()
 }
