@@ -56,3 +56,8 @@ It now finishes such an installation first, and a failed run ends with the end o
 It takes its very first put at once, and then holds up each other for as long as 13 s, until it is 15 s old. So one put was no proof
 that it was ready, and the Rust tests and the cases now make two. That stall showed two real bugs, `unnoted-cancel-undone-by-restore`
 and `late-keeper-repeats-once`. Each now has a test that needs no stall.
+
+## `checks/cases/linked-backup-fails-reading-run`
+
+On a busy machine it failed 5 times in 7. Its command could edit the upload before the root had first read it, and the run then gave
+the edited file, whole. The command now waits for the first byte. The assertions are unchanged.

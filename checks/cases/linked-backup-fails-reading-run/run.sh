@@ -5,7 +5,10 @@ export no_proxy=127.0.0.1
 bg "$OFFSHOOT" serve > serve.log 2>&1; until_ 'curl -s 127.0.0.1:7410'
 cat > p.flow <<FLOW
 treatment main(deed: String) {
-    read("in") | sh('''cd $W/.offshoot/service/runs; sh -c "\$DEED" < /dev/null; cksum''', env: { DEED: deed }) | stdout()
+    read("in") | sh('''
+        cd $W/.offshoot/service/runs
+        { dd bs=1 count=1 status=none; sh -c "\$DEED" < /dev/null; cat; } | cksum
+    ''', env: { DEED: deed }) | stdout()
 }
 FLOW
 head -c 60M /dev/urandom > in; touch -d @1000 in
