@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicI32, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::process::{Child, Command};
@@ -26,6 +26,12 @@ const RECEIVING: RecvFlags = RecvFlags::CMSG_CLOEXEC;
 const RECEIVING: RecvFlags = RecvFlags::empty();
 
 static STOP_SIGNALS: AtomicU32 = AtomicU32::new(0);
+static CHILD_SIGNAL: AtomicBool = AtomicBool::new(true);
+
+/// Whether a child may have exited since the last call.
+pub(super) fn take_child_signal() -> bool {
+    CHILD_SIGNAL.swap(false, Ordering::SeqCst)
+}
 
 /// The engine's side. Dropping it tells the guard that the engine is gone.
 pub struct GuardLine(tokio::net::UnixStream);
@@ -194,6 +200,7 @@ fn catch_signals() -> io::Result<UnixStream> {
     static WAKER: AtomicI32 = AtomicI32::new(-1);
     extern "C" fn wake(signal: libc::c_int) {
         STOP_SIGNALS.fetch_add((signal != libc::SIGCHLD).into(), Ordering::SeqCst);
+        CHILD_SIGNAL.fetch_or(signal == libc::SIGCHLD, Ordering::SeqCst);
         // SAFETY: `write` is safe in a handler, and the descriptor is never closed.
         unsafe { libc::write(WAKER.load(Ordering::Relaxed), b"!".as_ptr().cast(), 1) };
     }

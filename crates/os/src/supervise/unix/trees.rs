@@ -3,7 +3,7 @@
 //! A command leads a session and a process group. What leaves the group is found through its parent while that lives,
 //! and on Linux afterwards too, because this process adopts it.
 
-use super::kernel;
+use super::{kernel, line};
 use crate::supervise::cgroup::{Birth, Spawners};
 use crate::supervise::container::spawn_inside;
 use crate::supervise::{Cgroup, Entrance, StandardEnds, Starting, Survivor, start_in_namespace};
@@ -134,7 +134,9 @@ impl ProcessTrees {
     /// whether a SIGKILL that may be another's ended it.
     pub fn reap(&mut self) -> Vec<(u64, i64, bool)> {
         let mut exited = Vec::new();
-        while let Some((pid, status, is_killed)) = kernel::reap_one() {
+        // Asking the kernel waits behind every fork on the machine, and the guard wakes for each piece of output.
+        let is_due = line::take_child_signal();
+        while is_due && let Some((pid, status, is_killed)) = kernel::reap_one() {
             self.note_births(None);
             self.sweeper.take_if(|sweeper| *sweeper == pid);
             if let Some(&tag) = self.tags_by_leader.get(&pid)
