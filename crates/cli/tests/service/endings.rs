@@ -83,7 +83,7 @@ fn a_silent_store_holds_up_neither_the_timeout_of_a_resume_nor_a_signal() {
     let _request = store.accept().unwrap();
     offshoot_os::terminate_process(signalled.0.id()).unwrap();
     let mut timed = start(&place, &["resume", "s3://test/state", "--timeout=1s"]);
-    assert_eq!([timed.exit_code(), signalled.exit_code()], [Some(2); 2]);
+    assert_eq!([timed.exit_code(), signalled.exit_code()], [Some(2), Some(130)]);
 }
 
 #[test]
