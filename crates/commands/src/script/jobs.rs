@@ -3,8 +3,7 @@
 //! Bash keeps only the last stage's status of a job that has ended. So a failed stage leaves a file, named after the shell
 //! that started the job and the job's number there. And a bare `wait` gives no status at all, so a function takes its place.
 
-use super::has;
-use super::scan::{is_in_name, unquoted};
+use super::scan::unquoted;
 
 /// Follows each `&`.
 pub(super) const ENROL: &str = " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
@@ -118,16 +117,6 @@ pub(super) fn is_sender(words: &[u8]) -> bool {
         }
     }
     false
-}
-
-/// Whether a command gives `$!` to `kill`, or assigns it to a variable that a `kill` of the script is given.
-pub(super) fn kills_newest_job(command: &[u8], script: &[u8]) -> bool {
-    let Some(at) = memchr::memmem::find(command, b"$!") else { return false };
-    let mentions = |text: &[u8], name: &[u8]| text.split(|&byte| !is_in_name(byte)).any(|word| word == name);
-    let variable = command[..at].rsplit(|&byte| !is_in_name(byte)).find(|word| !word.is_empty());
-    let mut kills = script.split(|byte| b"\n;&|".contains(byte)).filter(|it| mentions(it, b"kill"));
-    mentions(&command[..at], b"kill")
-        || has(&command[..at], "=") > 0 && variable.is_some_and(|name| kills.any(|it| mentions(it, name)))
 }
 
 /// A sender that no function can stand for has one of these before it.

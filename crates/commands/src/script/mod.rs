@@ -9,6 +9,7 @@ mod jobs;
 mod own_name;
 mod printers;
 mod scan;
+mod servers;
 mod stages;
 mod substitutions;
 mod unwrapped;

@@ -1,8 +1,9 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
 use super::has;
-use super::jobs::{DIRECT_SIGNS, is_sender, kills_newest_job};
+use super::jobs::{DIRECT_SIGNS, is_sender};
 use super::printers::{only_checks, printer};
+use super::servers::Handles;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -28,7 +29,7 @@ pub struct Outline {
     pub substitutions: Vec<Range<usize>>,
     /// Where each `<(...)` starts that may do more than print, and whose failure counts.
     pub working: BTreeSet<usize>,
-    /// Where those start whose `$!` the script gives to `kill`.
+    /// Where those start that the script is sure to kill.
     pub servers: BTreeSet<usize>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
@@ -269,7 +270,7 @@ impl<'t> Scanner<'t> {
     /// Commands, up to and with `closer`. A branch of a `case` leaves what ends it.
     fn list(&mut self, closer: &str) -> Scanned {
         let (mut is_condition, mut is_negated) = (matches!(closer, "fi" | "done"), false);
-        let mut newest = None;
+        let (mut handles, mut may_be_skipped) = (Handles::default(), false);
         loop {
             self.gaps()?;
             let is_over = match closer {
@@ -284,18 +285,23 @@ impl<'t> Scanner<'t> {
                 self.blanks();
                 self.eat_keyword("-p");
             } else if ["then", "else", "do"].iter().any(|word| self.eat_keyword(word)) {
-                is_condition = false;
+                (is_condition, handles) = (false, Handles::default());
             } else if self.eat_keyword("elif") {
-                is_condition = true;
+                (is_condition, handles) = (true, Handles::default());
             } else if self.eat_keyword("!") {
                 is_negated = true;
             } else if !self.sees("&&") && !self.sees("&>") && self.eat("&") {
                 self.outline.job_ends.push(self.at);
-                newest = None;
-            } else if !(self.eat(";") || self.eat("||") || self.eat("&&")) {
+                handles.newest = None;
+            } else if self.eat("||") || self.eat("&&") {
+                may_be_skipped = true;
+            } else if !self.eat(";") {
                 let start = self.at;
                 self.nested(Self::pipeline)?;
-                newest = self.follow_newest(newest, start);
+                let pipeline = self.text.get(start..self.at).unwrap_or_default();
+                let killed = handles.follow(pipeline, self.rest(), std::mem::take(&mut may_be_skipped));
+                self.outline.servers.extend(killed);
+                handles.newest = self.follow_newest(handles.newest, start);
                 let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");
                 let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
                 if is_tested && !is_function {
@@ -308,7 +314,7 @@ impl<'t> Scanner<'t> {
     }
 
     /// Gives the start of the `<(...)` that `$!` stands for after the pipeline at `from`, from the one before it.
-    fn follow_newest(&mut self, newest: Option<usize>, from: usize) -> Option<usize> {
+    fn follow_newest(&self, newest: Option<usize>, from: usize) -> Option<usize> {
         let text = self.text.get(from..self.at)?;
         if self.outline.job_ends.last().is_some_and(|&end| end > from) {
             return None;
@@ -318,7 +324,6 @@ impl<'t> Scanner<'t> {
             let may_be_in_subshell = before.iter().chain(self.text.get(end..self.at)?).any(|it| b"|(`".contains(it));
             return (!may_be_in_subshell).then_some(start);
         }
-        self.outline.servers.extend(newest.filter(|_| kills_newest_job(text, self.text)));
         let includes = self.outline.inclusions.last().is_some_and(|it| it.prefix.start >= from);
         let is_function = |word| str::from_utf8(word).is_ok_and(|word| self.functions.contains(word));
         newest.filter(|_| !includes && !text.split(ends_word).any(is_function))

@@ -344,7 +344,13 @@ fn a_daemon_that_a_substitution_starts_does_not_hold_up_its_reader() {
 #[test]
 fn a_substitution_that_the_script_goes_on_to_kill_is_not_waited_for() {
     let start = "mkfifo go; exec 3<> go; server() { echo 80; read -t 100 <&3; }; read port < <(server)";
-    for stop in ["kill $!", "echo | cat; kill $!", "pid=$!; true & kill $pid"] {
+    for stop in [
+        "kill $!",
+        "echo | cat; kill $!",
+        "pid=$!; true & kill $pid",
+        "pid=$!; trap 'kill \"$pid\" || :' EXIT",
+        "all+=($!); true || exit 1; kill \"${all[@]}\"",
+    ] {
         assert_results(&[(&format!("{start}; {stop}; echo >&3; echo $port"), 0, "80")]);
     }
 }
@@ -362,5 +368,21 @@ fn a_substitution_is_not_taken_for_a_job_that_comes_before_or_after_it() {
         "head <(check); . lib; kill $!",
     ] {
         assert!(super::scan::outline(script.as_bytes()).is_ok_and(|it| it.servers.is_empty()), "{script}");
+    }
+}
+
+#[test]
+fn a_substitution_that_may_escape_its_kill_is_waited_for() {
+    for rest in [
+        "pid=$!; if [ $x = bad ]; then kill $pid; fi",
+        "[ $x = ok ] || kill $!",
+        "kill -0 $! || :",
+        "pid=$!; sleep 100 & pid=$!; kill -9 $pid",
+        "pid=$! # No need to kill $pid",
+        "[ $x = bad ] || exit 0; kill $!",
+        "trap 'kill $!' EXIT; trap - EXIT",
+        "trap 'kill $!' INT",
+    ] {
+        assert_results(&[(&format!("check() {{ echo ok; sleep .3; return 3; }}; read x < <(check); {rest}"), 3, "")]);
     }
 }
