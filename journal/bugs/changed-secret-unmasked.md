@@ -12,5 +12,5 @@ Status: fixed
   another secret doesn't get it. Other forms remain: [packed-secret-unmasked-after-change](packed-secret-unmasked-after-change.md).
 - **Test:** `a_replaced_secret_stays_hidden_while_saved_outputs_hold_it` (crates/cli/tests/runs/contract/secrets.rs), and the test
   in crates/storage/src/sightings.rs.
-- **Cost:** A new kind of journal entry, and one search through what a run with secrets stores. Speed not measured. If an output
-  holds a secret in base64, the journal has it as text until the run succeeds.
+- **Cost:** A new kind of journal entry, and one search through what a run with secrets stores. The notes stay, even
+  if their outputs are dropped, until the run succeeds.

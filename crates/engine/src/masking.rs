@@ -1,7 +1,7 @@
 //! Hides secrets in the messages and names that the core makes.
 
 use bytes::Bytes;
-use offshoot_commands::{SecretForms, masked, secret_signs};
+use offshoot_commands::{SecretForms, masked, noted_secret, secret_signs};
 use offshoot_core::Secrets;
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
@@ -19,7 +19,8 @@ pub fn make_mask(secrets: &[Bytes]) -> offshoot_core::Mask {
 /// Adds what the run's saved data holds of values that have since been replaced, at places that no parameter can name.
 pub fn with_earlier_secrets(mut secrets: Secrets, store: &Store) -> Result<Secrets, Fault> {
     let signs = secret_signs(&Vec::from_iter(secrets.values().cloned()));
-    let earlier = store.look_for_secrets(signs.clone())?.into_iter().filter(|text| !signs.contains_key(text));
+    let notes = store.look_for_secrets(signs.clone())?;
+    let earlier = notes.iter().filter_map(|note| noted_secret(note)).filter(|text| !signs.contains_key(text));
     secrets.extend(earlier.enumerate().map(|(number, text)| (format!("earlier:{number}").into(), text.into())));
     Ok(secrets)
 }

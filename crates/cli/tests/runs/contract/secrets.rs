@@ -59,6 +59,9 @@ fn a_replaced_secret_stays_hidden_while_saved_outputs_hold_it() {
         folder.write("word", first);
         let state =
             folder.start(&program.replace("SAVE", save).replace("SHOW", show), "word=file:word").ends("failed").state;
+        if save == "base64" {
+            assert_hidden("the journal", &folder.read(&format!("{state}/journal")));
+        }
         for (word, status) in [("second-one", "failed"), ("third-one", "succeeded")] {
             folder.write("word", word);
             assert_hidden("a message", folder.resume(&state, "").ends(status).stderr.as_bytes());
