@@ -9,6 +9,14 @@ store.put("a", b"hello")
 port = store.serve()
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
 tls.load_cert_chain("store.crt", "store.key")
-store.server.socket = tls.wrap_socket(store.server.socket, server_side=True)
+
+
+# Wrapping the listening socket would take it from the thread that already serves it.
+def accept():
+    connection, address = store.server.socket.accept()
+    return tls.wrap_socket(connection, server_side=True), address
+
+
+store.server.get_request = accept
 print(port, flush=True)
 threading.Event().wait()
