@@ -62,7 +62,9 @@ fn a_server_of_protocol_0_gives_commits_that_are_behind_its_tips() {
         let output = read(revision);
         assert_eq!(output.stdout, format!("{LISTED}{version}\nlibrary\n").as_bytes(), "{output:?}");
     }
-    assert_eq!(read(&"1".repeat(40)).status.code(), Some(1));
+    let missing = read(&"1".repeat(40));
+    assert_eq!(missing.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&missing.stderr).contains("none of its refs leads to `111"), "{missing:?}");
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn fetch_into(mirror: &Mirror, id: &str, place: &str) -> Result<()> {
         }
     }
     let is_found = brings_id(&BRANCHES_AND_TAGS, Depth::History)? || brings_id(&ALL_REFS, Depth::History)?;
-    if is_found { Ok(()) } else { Err(declined) }
+    if is_found { Ok(()) } else { mirror.remote.refuse(&format!("none of its refs leads to `{id}`")) }
 }
 
 /// The inner error is for a server that declines this way of asking.
