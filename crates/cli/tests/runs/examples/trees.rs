@@ -22,8 +22,10 @@ fn a_release_builds_from_its_tarball_and_nothing_is_made_twice() {
                      AC_CONFIG_FILES([Makefile])\nAC_OUTPUT\n";
     folder.write("greet/configure.ac", configure);
     let makefile = "bin_PROGRAMS = greet\ngreet_SOURCES = words.c\nTESTS = greet\n\
+                    unitdir = /lib/systemd/system\ndist_unit_DATA = greet.service\n\
                     install-exec-hook:\n\tln -s /usr/bin/greet \"$(DESTDIR)$(bindir)/hi\"\n";
     folder.write("greet/Makefile.am", makefile);
+    folder.write("greet/greet.service", "[Unit]");
     folder.write(
         "greet/words.c",
         "#include <stdio.h>\n#include \"config.h\"\nint main(void) { puts(PACKAGE_STRING); }\n",
@@ -34,6 +36,7 @@ fn a_release_builds_from_its_tarball_and_nothing_is_made_twice() {
     assert_eq!(folder.files("out"), ["greet-binary.tar.gz", "greet.tar.gz"]);
     let said = shell(&folder, "cd out; tar -xzf greet-binary.tar.gz; greet/usr/bin/greet; readlink greet/usr/bin/hi");
     assert_eq!(said, "greet 1.0\n/usr/bin/greet\n");
+    assert_eq!(folder.text("out/greet/lib/systemd/system/greet.service"), "[Unit]");
     assert_eq!(
         folder.text("calls/gcc").lines().filter(|call| call.contains("words")).count(),
         2,
@@ -76,10 +79,12 @@ fn a_virtual_environment_works_on_other_engines() {
     shell(&folder, "cd wheel; python3 -m zipfile -c ../project/prices-1-py3-none-any.whl *");
     let test = "import sys, unittest, prices\nclass Tea(unittest.TestCase):\n    def test_it(self):\n        \
                 self.assertTrue(prices.TEA == 3 and sys.prefix.endswith('.venv'))\n";
-    ["a", "b"].into_iter().for_each(|name| folder.write(&format!("project/tests/test_{name}.py"), test));
+    ["test_a", "test_b", "unit/test_c"]
+        .into_iter()
+        .for_each(|name| folder.write(&format!("project/tests/{name}.py"), test));
     folder.run(&example("venv"), "source=project out=out engines=2");
 
-    assert_eq!(folder.files("out"), ["test_a.py/report.txt", "test_b.py/report.txt"]);
+    assert_eq!(folder.files("out"), ["test_a.py/report.txt", "test_b.py/report.txt", "unit/test_c.py/report.txt"]);
     assert!(
         folder.text("out/test_b.py/report.txt").contains("test_b.Tea")
             && folder.text("out/test_a.py/report.txt").ends_with("OK\n")
