@@ -7,7 +7,7 @@
 
 use futures::{StreamExt, stream};
 use offshoot_service::model::{RunStatus, Submission};
-use offshoot_service::{Client, RunFile, read_tokens};
+use offshoot_service::{Client, Printing, RunFile, read_tokens};
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
@@ -83,7 +83,7 @@ async fn submit(
     let (began, output) = (Instant::now(), folder.join(&word));
     let id = client.submit(&submission, None).await.unwrap().id;
     let follower = tokio::spawn(async move {
-        client.follow(&id, RunFile::Events, 0, std::io::sink()).await.unwrap();
+        client.follow(&id, &mut Printing::new(RunFile::Events, 0, std::io::sink())).await.unwrap();
         let run = client.run(&id).await.unwrap();
         assert_eq!((run.status, run.deaths), (RunStatus::Ended(offshoot_core::Status::Succeeded), 0), "{run:?}");
         assert_eq!(fs::read_to_string(output).unwrap(), word);

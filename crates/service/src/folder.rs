@@ -9,6 +9,7 @@
 //! | `events.jsonl`, `stdout`, `stderr` | What all of its roots wrote or, beside `reported.json`, what the last one did. |
 //! | `reported.json` | How much of those and of the log has been sent to [the store](crate::reports). |
 //! | `stdout.start` | The offset of the first byte in `stdout`, if the run came from another service. |
+//! | `resumed.json` | With a local state, how much the run had printed when it was last resumed. |
 //! | `briefing.json` | What a new root is told, until it has read it. |
 //! | `root.turn` | With replicas, the term in which the last root here was started. |
 //! | `root.lock` | Empty, and the root's standard input, so that its lock lasts exactly as long as the root. |

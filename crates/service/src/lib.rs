@@ -34,7 +34,7 @@ mod teams;
 mod tokens;
 
 pub use archive::Packing;
-pub use client::{Client, Destination, RunFile};
+pub use client::{Client, Destination, Printing, RunFile};
 pub use error::{Error, Result};
 pub use options::{LOCAL_URL, ServeOptions};
 pub use root::root_keeper;

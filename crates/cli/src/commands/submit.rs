@@ -11,7 +11,7 @@ use offshoot_core::Status;
 use offshoot_os::Patient;
 use offshoot_run::{Options, Sources, secrets};
 use offshoot_service::model::{Origin, Run, RunStatus, Submission};
-use offshoot_service::{Client, Packing, RunFile};
+use offshoot_service::{Client, Packing, Printing, RunFile};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -162,15 +162,11 @@ fn check_links(submission: &Submission, packing: &Packing) -> Result {
 /// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
 async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>) -> Result {
     say!("following run {id}");
-    let (stdout, stderr) = (RunFile::Stdout, RunFile::Stderr);
+    let mut stdout = Printing::new(RunFile::Stdout, printed[0], Patient(io::stdout()));
+    let mut stderr = Printing::new(RunFile::Stderr, printed[1], Patient(io::stderr()));
     // The run has been accepted, so no status may say that nothing ran.
     let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
-    tokio::try_join!(
-        client.follow(id, stdout, printed[0], Patient(io::stdout())),
-        client.follow(id, stderr, printed[1], Patient(io::stderr()))
-    )
-    .map_err(unknown)?;
-    let Run { status, message, .. } = client.run(id).await.map_err(unknown)?;
+    let Run { status, message, .. } = client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
     let downloaded = match download {
         Some(folder) => client.download(id, folder).await,
         None => Ok(0),
@@ -183,7 +179,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&
         _ => {}
     }
     match serde_json::from_value(serde_json::json!(status)) {
-        Ok(Status::Succeeded) => downloaded.map(drop).map_err(Error::failed),
+        Ok(Status::Succeeded) => downloaded.and(client.check_seams(id, &stdout).await).map_err(Error::failed),
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
             let way = format!("\nTo carry on in the service: offshoot submit --resume {id}");

@@ -24,6 +24,7 @@ mod old_runs;
 mod page;
 #[path = "../places/mod.rs"]
 mod places;
+mod printing;
 mod relay;
 mod released;
 mod repeats;

@@ -1,9 +1,12 @@
 //! The API's client. Every request that it makes can be repeated, so it waits out a restart of the service.
 
 mod cache;
+mod following;
 mod logs;
 mod repeats;
 mod upload;
+
+pub use following::Printing;
 
 use crate::download::Delivery;
 use crate::model::{About, Decision, Fetched, Origin, Problem, Resumption, Run, Submission, TakeOver};
@@ -13,7 +16,6 @@ use offshoot_run::approvals::Approval;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use std::io::Write;
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -46,6 +48,11 @@ pub(crate) const LENGTH_HEADER: &str = "offshoot-file-bytes";
 pub(crate) const START_HEADER: &str = "offshoot-first-offset";
 /// How much a run that has succeeded has printed, on all machines.
 pub(crate) const PRINTED_HEADER: &str = "offshoot-printed-bytes";
+/// The offset in the run's output at which a run that is under way was last resumed.
+pub(crate) const RESUMED_HEADER: &str = "offshoot-resumed-offset";
+/// The first asks for the BLAKE3 hash of `START..END` of `stdout`, and the second gives it.
+pub(crate) const DIGEST_RANGE_HEADER: &str = "offshoot-digest-range";
+pub(crate) const DIGEST_HEADER: &str = "offshoot-digest";
 /// A submission's `umask`, in octal. Earlier releases would refuse the field.
 pub(crate) const UMASK_HEADER: &str = "offshoot-umask";
 /// The same for its `origin`, in JSON with percent signs as in a URL.
@@ -205,76 +212,6 @@ impl Client {
         self.order(|| self.request(Method::POST, &["runs", id, "approvals"]).json(decision), REPEAT_ADVICE).await
     }
 
-    /// How much `stdout` and `stderr` hold from terms that are over. Nothing, while one is under way.
-    pub async fn printed(&self, id: &str) -> Result<[usize; 2]> {
-        let run = self.glance(id).await?;
-        let mut lengths = [0; 2];
-        for (length, file) in
-            lengths.iter_mut().zip([RunFile::Stdout, RunFile::Stderr]).filter(|_| run.status.is_over())
-        {
-            *length = self.length(id, file, FIRST_OUTAGE_MAX).await?;
-        }
-        Ok(lengths)
-    }
-
-    /// It changes when a resume starts `stdout` afresh.
-    pub async fn stdout_start(&self, id: &str) -> Result<Option<u64>> {
-        let request = || self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]);
-        let response = self.send(request, FIRST_OUTAGE_MAX).await?;
-        Ok(first_offset(&response))
-    }
-
-    /// Fails if the service lacks some of what a run that has succeeded has printed.
-    pub async fn check_stdout(&self, id: &str) -> Result {
-        let response =
-            self.send(|| self.request(Method::HEAD, &["runs", id, RunFile::Stdout.name()]), OUTAGE_MAX).await?;
-        let number = |header| response.headers().get(header).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
-        match (number(LENGTH_HEADER), number(PRINTED_HEADER)) {
-            (Some(here), Some(printed)) if here < printed => Err(Error::Conflict(format!(
-                "the service has only {here} of the {printed} bytes of `stdout`: the rest was printed on another machine, \
-                 or after its folder's backup"
-            ))),
-            _ => Ok(()),
-        }
-    }
-
-    /// Copies the file from `offset` until the run ends. A reader that stops early is no error.
-    pub async fn follow(&self, id: &str, file: RunFile, mut offset: usize, mut out: impl Write) -> Result {
-        loop {
-            let query = format!("follow=true&offset={offset}");
-            let request = || self.request_with(Method::GET, &["runs", id, file.name()], Some(&query));
-            let mut response = self.send(request, OUTAGE_MAX).await?;
-            if !matches!(file, RunFile::Stdout) {
-                offset = offset.max(first_offset(&response).unwrap_or(0));
-            }
-            while let Ok(chunk) = response.chunk().await {
-                let Some(chunk) = chunk else {
-                    if self.has_ended_at(id, file, offset).await? {
-                        return Ok(());
-                    }
-                    break;
-                };
-                offset += chunk.len();
-                match out.write_all(&chunk).and_then(|()| out.flush()) {
-                    Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {}
-                    written => written.map_err(Error::cannot("print"))?,
-                }
-            }
-            sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
-        }
-    }
-
-    /// A proxy can make a broken answer look whole, so only the run's status and the file's length tell.
-    async fn has_ended_at(&self, id: &str, file: RunFile, offset: usize) -> Result<bool> {
-        Ok(self.run(id).await?.status.is_over() && offset >= self.length(id, file, OUTAGE_MAX).await?)
-    }
-
-    async fn length(&self, id: &str, file: RunFile, outage_max: Duration) -> Result<usize> {
-        let response = self.send(|| self.request(Method::HEAD, &["runs", id, file.name()]), outage_max).await?;
-        let length = response.headers().get(LENGTH_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        length.ok_or_else(|| Error::Failed(format!("the service's answer lacks the header `{LENGTH_HEADER}`")))
-    }
-
     async fn create(
         &self,
         path: &str,
@@ -401,8 +338,4 @@ fn explain(error: reqwest::Error) -> Error {
 pub(crate) fn cause(error: &reqwest::Error) -> String {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     causes.last().unwrap_or(error).to_string().trim_start_matches("other error: ").to_owned()
-}
-
-fn first_offset<T: std::str::FromStr>(response: &reqwest::Response) -> Option<T> {
-    response.headers().get(START_HEADER)?.to_str().ok()?.parse().ok()
 }

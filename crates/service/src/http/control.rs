@@ -138,5 +138,7 @@ pub async fn cancel(State(app): Shared, Path(id): Path<String>) -> Result<Json<R
 pub async fn resume(State(app): Shared, Path(id): Path<String>, body: bytes::Bytes) -> Result<Json<Run>> {
     let given = if body.is_empty() { Ok(Resumption::default()) } else { serde_json::from_slice(&body) };
     let Resumption { again } = given.map_err(|error| Error::Invalid(error.to_string()))?;
-    app.runs.queue()?.resume(&id, again).await.map(Json)
+    let queue = app.runs.queue()?;
+    super::printed::note_resume(&app, &id).await?;
+    queue.resume(&id, again).await.map(Json)
 }

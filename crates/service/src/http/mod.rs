@@ -10,6 +10,7 @@ mod listener;
 mod logs;
 mod openapi;
 mod page;
+mod printed;
 mod source;
 mod transfer;
 
@@ -99,8 +100,8 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/program", get(inspect::program))
         .route("/v1/runs/{id}/graph", get(inspect::graph))
         .route("/v1/runs/{id}/events", get(follow::events))
-        .route("/v1/runs/{id}/stdout", get(follow::stdout))
-        .route("/v1/runs/{id}/stderr", get(follow::stderr))
+        .route("/v1/runs/{id}/stdout", get(follow::stdout).head(printed::about_stdout))
+        .route("/v1/runs/{id}/stderr", get(follow::stderr).head(printed::about_stderr))
         .route("/v1/runs/{id}/logs", get(logs::logs))
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
         .route("/v1/runs/{id}/fetched", post(transfer::fetched))
