@@ -8,7 +8,7 @@ use bytes::Bytes;
 use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind, FileTime};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -17,7 +17,8 @@ use std::path::{Path, PathBuf};
 const STAGING_PREFIX: &str = ".download-offshoot-";
 const LOCK: &str = "lock";
 /// As on Linux.
-const LINKS_MAX: usize = 40;
+pub(crate) const LINKS_MAX: usize = 40;
+const ACCESS_BITS: u32 = 0o777;
 const EXECUTE_BITS: u32 = 0o111;
 const OWNER_BITS: u32 = 0o700;
 const READ_BITS: u32 = 0o444;
@@ -29,6 +30,8 @@ pub(crate) struct Delivery {
     /// The folders whose names have changed.
     unsynced: BTreeSet<PathBuf>,
     swept: HashSet<PathBuf>,
+    /// The paths that the run has read or written, by their real places here.
+    claims: HashMap<PathBuf, PathBuf>,
 }
 
 /// An output that is a folder.
@@ -45,8 +48,16 @@ impl Tree {
 }
 
 impl Delivery {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new(), swept: HashSet::new() }
+    /// `inputs` are the names of the files that the run has read. Of a link, it has read the target only if
+    /// that was `uploaded` by the link's name.
+    pub fn new(folder: &Path, inputs: &[PathBuf], uploaded: &[PathBuf]) -> Self {
+        let uploaded = HashSet::<PathBuf>::from_iter(uploaded.iter().map(|name| folder.join(name)));
+        let claim = |path: PathBuf| {
+            let real = if uploaded.contains(&path) { path.canonicalize() } else { in_real_folder(&path) };
+            Some((real.ok()?, path))
+        };
+        let claims = inputs.iter().filter_map(|name| claim(folder.join(name))).collect();
+        Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new(), swept: HashSet::new(), claims }
     }
 
     /// Returns once all is on disk. It may be repeated after a failure.
@@ -91,7 +102,10 @@ impl Delivery {
                     None => self.make_way(path.parent().unwrap_or(&self.folder)),
                 }
                 .and_then(|()| if is_output { self.through_links(&path) } else { Ok(path.clone()) })
-                .and_then(|path| if is_folder { Ok(()) } else { self.place(entry, &path, comment == SPARING_COMMENT) })
+                .and_then(|place| match is_folder {
+                    true => Ok(()),
+                    false => self.claim(&path, &place).and_then(|()| self.place(entry, &place, &comment)),
+                })
                 .map_err(about(&path))?;
                 self.unsynced.extend(
                     path.ancestors().skip(1).take_while(|above| above.starts_with(&self.folder)).map(Path::to_owned),
@@ -134,6 +148,17 @@ impl Delivery {
         Err(io::Error::other("it leads through too many links"))
     }
 
+    /// Fails if the submitter's links lead another of the run's paths to this place.
+    fn claim(&mut self, path: &Path, place: &Path) -> io::Result<()> {
+        match self.claims.entry(in_real_folder(place)?).or_insert_with(|| path.into()) {
+            first if first == path => Ok(()),
+            first => Err(io::Error::other(format!(
+                "a link makes it the same file as `{}`, which the run has read or written too",
+                first.display()
+            ))),
+        }
+    }
+
     /// The file that a hard link is another name of.
     fn first_name(&self, name: &[u8]) -> io::Result<PathBuf> {
         check_relative(name).map_err(io::Error::other)?;
@@ -142,7 +167,7 @@ impl Delivery {
         self.check_way(folder).and_then(|()| real_place(folder, path_bytes(name.as_ref())))
     }
 
-    fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path, spares_old: bool) -> io::Result<()> {
+    fn place(&mut self, mut entry: tar::Entry<impl Read>, path: &Path, comment: &[u8]) -> io::Result<()> {
         let folder = path.parent().unwrap_or(&self.folder);
         if self.swept.insert(folder.into()) {
             remove_abandoned(folder);
@@ -159,11 +184,11 @@ impl Delivery {
             } else {
                 entry.unpack(&staged).map(Some)
             }?;
-            if spares_old {
+            if comment == SPARING_COMMENT {
                 check_only_grows(path, &staged)?;
             }
             _ = archive::time_of(entry.header()).map(|time| offshoot_os::set_modified(&staged, time));
-            narrow(&staged, path)?;
+            give_mode(&staged, path, !comment.is_empty())?;
             if let Some(tar::Unpacked::File(file)) = unpacked {
                 file.sync_all()?;
             }
@@ -172,6 +197,10 @@ impl Delivery {
         self.links.extend(link_at(path).filter(|_| placed.is_ok()));
         placed.and(remove_tree(&private))
     }
+}
+
+fn in_real_folder(path: &Path) -> io::Result<PathBuf> {
+    Ok(path.parent().unwrap_or(path).canonicalize()?.join(path.file_name().unwrap_or_default()))
 }
 
 /// An earlier download may have brought the start of the file.
@@ -203,10 +232,14 @@ fn link_at(path: &Path) -> Option<(u64, u64)> {
     Some((identity.device, identity.inode))
 }
 
-fn narrow(staged: &Path, path: &Path) -> io::Result<()> {
+/// A file that `is_output` by itself has no mode of its own, unlike one of a tree.
+fn give_mode(staged: &Path, path: &Path, is_output: bool) -> io::Result<()> {
     let new = staged.symlink_metadata()?;
     match path.symlink_metadata() {
         _ if new.is_symlink() => Ok(()),
+        Ok(old) if old.is_file() && is_output => {
+            offshoot_os::pass_access_on(path, &old, staged, file_mode(&old) & ACCESS_BITS | OWNER_BITS & !EXECUTE_BITS)
+        }
         Ok(old) if old.is_file() => {
             // Whoever could read the old file may run the new one.
             let allowed = file_mode(&old) | OWNER_BITS | (file_mode(&old) & READ_BITS) >> 2 & EXECUTE_BITS;

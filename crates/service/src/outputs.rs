@@ -75,6 +75,15 @@ pub fn has_any_beside_own_folder(Run { id, state, .. }: &Run) -> Result<bool> {
     Ok(offshoot_storage::written_paths(state.as_ref()).map_err(unreadable)?.iter().any(is_beside))
 }
 
+/// The names of the sources there. It blocks.
+pub fn read_in_own_folder(Run { id, state, .. }: &Run) -> Result<Vec<PathBuf>> {
+    let name_of = |path: &PathBuf| {
+        let mut parts = path.iter().skip_while(|part| *part != &**id);
+        (parts.nth(1)? == "work").then(|| parts.collect())
+    };
+    Ok(offshoot_storage::read_paths(state.as_ref()).map_err(unreadable)?.iter().filter_map(name_of).collect())
+}
+
 /// Also counts those that aren't in the folder.
 pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
     let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);

@@ -120,6 +120,20 @@ pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(written.into_iter().collect())
 }
 
+/// The sources that the run has read, sorted.
+pub fn read_paths(dir: &Path) -> Result<BTreeSet<PathBuf>, Error> {
+    if Location::is_object(path_bytes(dir)) {
+        return Mirror::peek(dir, false)?.map_or(Ok(BTreeSet::new()), |copy| read_paths(copy.path()));
+    }
+    let mut read = BTreeSet::new();
+    journal::read_if_begun(dir, |entry| {
+        if let Entry::Read(paths) = entry {
+            read.extend(paths.iter().map(|(path, _)| path));
+        }
+    })?;
+    Ok(read)
+}
+
 /// The first of these that lacks what the run has written. Each is a written path, and where that is here. This folder may
 /// have come from a backup and, with a state in object storage, a root on another machine may have written the file.
 pub fn first_lacking<'a>(dir: &Path, places: &'a [(&Path, PathBuf)]) -> Result<Option<&'a Path>, Error> {

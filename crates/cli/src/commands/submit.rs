@@ -94,9 +94,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         return args.answering.save(state.as_ref());
     }
     let submission = args.program.as_deref().map(|program| submission(program, &args, treatments)).transpose()?;
-    let mut packing = Packing::default();
-    let packed = args.upload.iter().try_for_each(|path| packing.add_given(path));
-    packed.map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
+    let packing = Packing::of_given(&args.upload).map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
     submission.iter().try_for_each(|submission| check_links(submission, &packing))?;
     let made = args.download.iter().try_for_each(std::fs::create_dir_all);
     made.map_err(|error| Error::invalid(format!("cannot make the folder for --download: {error}")))?;
@@ -139,7 +137,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
-            wait(&client, &id, printed, args.download.as_deref()).await?;
+            wait(&client, &id, printed, args.download.as_deref(), &args.upload).await?;
             if is_submitted { client.check_stdout(&id).await.map_err(Error::failed) } else { Ok(()) }
         } else {
             crate::print(id + "\n")
@@ -160,7 +158,7 @@ fn check_links(submission: &Submission, packing: &Packing) -> Result {
 }
 
 /// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
-async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>) -> Result {
+async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>, uploaded: &[PathBuf]) -> Result {
     say!("following run {id}");
     let mut stdout = Printing::new(RunFile::Stdout, printed[0], Patient(io::stdout()));
     let mut stderr = Printing::new(RunFile::Stderr, printed[1], Patient(io::stderr()));
@@ -168,7 +166,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&
     let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
     let Run { status, message, .. } = client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
     let downloaded = match download {
-        Some(folder) => client.download(id, folder).await,
+        Some(folder) => client.download(id, folder, uploaded).await,
         None => Ok(0),
     };
     match &downloaded {

@@ -269,3 +269,50 @@ fn an_appended_file_replaces_only_its_own_start_unless_it_may_replace_anything()
         assert_eq!(service.read("real"), after);
     }
 }
+
+#[test]
+fn a_download_fails_if_the_submitters_link_makes_two_outputs_one_file() {
+    let service = with_program(
+        r#"treatment main() {
+            "stable" | bytes() | write("current/app")
+            "nightly" | bytes() | file("app") | write_files("v2")
+        }"#,
+    );
+    service.shell("mkdir v2; ln -s v2 current");
+    assert_contains(service.command(&["submit", "p.flow", "--download", "."], 1).1, "the same file as");
+}
+
+#[test]
+fn a_download_spares_a_source_to_which_the_submitters_link_leads() {
+    let service = with_program(r#"treatment main(to: String) { read("v2/50%41") | sh("tr a-z A-Z") | write(to) }"#);
+    service.shell("mkdir v2; echo old | tee v2/50%41 v2/unread; ln -s v2 current");
+    for (to, code) in [("to=current/50%41", 1), ("to=current/unread", 0)] {
+        service.command(&["submit", "p.flow", to, "--upload", "v2", "--download", "."], code);
+    }
+    assert_eq!(service.shell("cat v2/50%41 v2/unread"), "old\nOLD\n");
+}
+
+#[test]
+fn a_downloaded_file_of_write_has_the_mode_of_the_one_that_it_replaces() {
+    let service = with_program(r#"treatment main() { "new" | bytes() | write("app") }"#);
+    service.shell("echo old > app; chmod 775 app");
+    service.command(&["submit", "p.flow", "--download", "."], 0);
+    assert_eq!(offshoot_os::file_mode(&service.path("app").metadata().unwrap()), 0o775);
+}
+
+#[test]
+fn a_given_link_stays_a_link_if_what_it_leads_to_is_uploaded_too() {
+    let service = with_program("treatment main(path: String) { read(path) | stdout() }");
+    service.shell(
+        "mkdir -p apps/v2 links; ln -s links/last current; ln -s ../apps/v2 links/last
+        echo right | tee apps/config apps/v2/own; echo wrong > config",
+    );
+    for words in [
+        "path=current/../config --upload=current/ --upload=config --upload=apps",
+        "path=current/../config --upload=apps --upload=config --upload=current/own",
+        "path=current/own --upload=current",
+    ] {
+        let words = Vec::from_iter("submit p.flow --wait".split(' ').chain(words.split(' ')));
+        assert_eq!(service.command(&words, 0).0, "right\n", "{words:?}");
+    }
+}

@@ -13,11 +13,11 @@ use crate::model::{About, Decision, Fetched, Origin, Problem, Resumption, Run, S
 use crate::{Error, Result, blocking, random_hex};
 use backon::{ExponentialBuilder, Retryable};
 use offshoot_run::approvals::Approval;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -131,8 +131,9 @@ impl Client {
     }
 
     /// Fetches the finished outputs that are in the run's own folder, and says how many others there are.
-    pub async fn download(&self, id: &str, folder: &Path) -> Result<u64> {
-        let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder), 0, 0);
+    pub async fn download(&self, id: &str, folder: &Path, uploaded: &[PathBuf]) -> Result<u64> {
+        let inputs = self.inputs(id).await?;
+        let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder, &inputs, uploaded), 0, 0);
         loop {
             let request = || self.request_with(Method::GET, &["runs", id, "outputs"], Some("top=true"));
             let mut response = self.send(request, OUTAGE_MAX).await?;
@@ -170,6 +171,16 @@ impl Client {
             }
             sleep(RETRY_PAUSE_MAX.mul_f64(fastrand::f64())).await;
         }
+    }
+
+    async fn inputs(&self, id: &str) -> Result<Vec<PathBuf>> {
+        let names: Vec<String> =
+            match self.json_from(|| self.request(Method::GET, &["runs", id, "inputs"]), OUTAGE_MAX).await {
+                // An earlier release doesn't tell. Any other refusal goes for the outputs too.
+                Err(Error::Invalid(_)) => Vec::new(),
+                names => names?,
+            };
+        Ok(names.iter().map(|name| offshoot_os::path_from_bytes(&Vec::from_iter(percent_decode_str(name)))).collect())
     }
 
     pub async fn take_over(&self, state: String, key: Option<String>) -> Result<Run> {

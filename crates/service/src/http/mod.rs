@@ -5,6 +5,7 @@ mod cache;
 mod control;
 mod follow;
 mod growth;
+mod inputs;
 mod inspect;
 mod listener;
 mod logs;
@@ -103,6 +104,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/stdout", get(follow::stdout).head(printed::about_stdout))
         .route("/v1/runs/{id}/stderr", get(follow::stderr).head(printed::about_stderr))
         .route("/v1/runs/{id}/logs", get(logs::logs))
+        .route("/v1/runs/{id}/inputs", get(inputs::inputs))
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
         .route("/v1/runs/{id}/fetched", post(transfer::fetched))
         .route("/v1/uploads", post(transfer::upload))
