@@ -34,6 +34,12 @@ await() {
     done
 }
 
+# Usage: await_line JOB TEXT
+# Waits until the job has printed that, or has ended.
+await_line() {
+    until grep -qsF "$2" "$logs/$1.log" || [[ -e $logs/$1.passed || -e $logs/$1.failed ]]; do sleep 0.5; done
+}
+
 # Waits for every job, and fails unless each has passed.
 finish_jobs() {
     local name failed=()

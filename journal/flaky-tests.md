@@ -61,3 +61,24 @@ and `late-keeper-repeats-once`. Each now has a test that needs no stall.
 
 On a busy machine it failed 5 times in 7. Its command could edit the upload before the root had first read it, and the run then gave
 the edited file, whole. The command now waits for the first byte. The assertions are unchanged.
+
+## A busy host
+
+Two tests of `faults::loss` passed their 120 s, and the busy tree lost engines, in the same minutes of one CI run. With 6 tests at once
+and every core filled by compilers, all 901 of that binary passed, while the host took no time from the machine. The slow state came
+only when it did: 17% stolen, 107 runnable threads and 54% in the kernel, during which two history runs also broke their time limits.
+The product's share is [forks-stall-command-output](bugs/forks-stall-command-output.md). CI now goes in five stages, with 8 tests at
+once and nothing beside those that start engines. It runs the same tests, seeds and limits.
+
+## `a_backup_does_not_bring_back_an_again_that_the_store_knows_to_be_spent`
+
+Its message was lost, but it most likely showed [late-keeper-repeats-once](bugs/late-keeper-repeats-once.md). A new SeaweedFS takes its
+first write at once and holds the next ones for 13 s, so the tests' probe had passed too soon. It now waits that out.
+
+## `checks/cases/linked-backup-fails-reading-run`
+
+It failed 5 times in 7, since its command could edit the upload before the run's first read. It now waits for one byte.
+
+## `a_signal_excuses_only_the_job…`
+
+It showed [sh-wait-loses-ended-job](bugs/sh-wait-loses-ended-job.md), whose script failed 3 times in 100, and none of 900 once fixed.
