@@ -44,6 +44,8 @@ pub struct Briefing {
     pub has_own_directory: bool,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
+    /// The file that the root's [tenancy](crate::tenancy) rests on.
+    pub lock: Option<PathBuf>,
     /// The next run of its group starts as it ends, so no command may outlast it.
     pub is_in_group: bool,
     /// Where a replica keeps its [`Bulletin`](crate::take_overs::Bulletin), if that covers the run.
@@ -110,9 +112,11 @@ impl Briefing {
         self.own_directory.as_ref().filter(|_| self.has_own_directory && self.outbox.is_some()).map(|(_, here)| &**here)
     }
 
-    /// Puts its confinement in force, for this whole process.
+    /// Puts its tenancy and confinement in force, for this whole process.
     pub fn confine(&self) -> Result<()> {
         use offshoot_storage::confinement::{check_links_in, confine};
+        let tenancy = self.lock.as_deref().map_or(Ok(()), crate::tenancy::begin);
+        tenancy.map_err(|error| Error::invalid(format!("cannot watch the root's lock: {error}")))?;
         let Some(mut confinement) = self.confinement.clone() else { return Ok(()) };
         let own = self.own_directory.as_ref().and_then(|(_, here)| here.canonicalize().ok());
         confinement.places.extend(own.iter().map(|folder| folder.to_string_lossy().into()));

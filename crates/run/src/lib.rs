@@ -16,6 +16,7 @@ pub mod secrets;
 mod sources;
 pub mod success;
 pub mod take_overs;
+pub mod tenancy;
 pub mod term;
 
 pub use briefing::Briefing;

@@ -168,3 +168,22 @@ fn a_writer_that_falls_silent_within_a_statement_loses_the_lock() {
         eventually("a submission", submit);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_cancel_stands_that_the_database_forgets_during_finally() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let mut body = submission(&replica, "a", false);
+        let held = r#".cleaned"; while [ -e "$GATE.hold" ]; do sleep 0.05; done"#;
+        body["files"]["p.flow"] = crate::support::CLEANING.replace(r#".cleaned""#, held).into();
+        let id = replica.submit(&body);
+        replica.await_starts("a", 1);
+        replica.order(&id, "cancel", 200);
+        eventually("`finally`", || replica.path("a.cleaned").exists().then_some(()));
+        shared.database.sql("UPDATE offshoot.runs SET cancelling = FALSE");
+        replica.release("a");
+        replica.expect(&id, "cancelled");
+        assert_eq!(replica.starts("a"), 1);
+    });
+}

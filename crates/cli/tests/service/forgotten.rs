@@ -197,3 +197,107 @@ fn a_cancelled_run_that_waits_in_a_backup_ends_once_that_is_wholly_restored() {
         await_word(r#""cancelled""#);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_its_key_brings_back_is_still_cancelled() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&["--concurrency=0"]);
+        let id = deploy(&replica, "a", &[]);
+        replica.command(&["submit", "--cancel", &id, "--wait"], 130);
+        forget_runs(&shared, &mut replica);
+        assert_eq!(deploy(&replica, "a", &[]), id);
+        replica.expect(&id, "cancelled");
+        assert_eq!(replica.starts("a"), 0);
+        replica.command(&["submit", "--resume", &id, "--wait"], 0);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_that_its_key_brings_back_behind_a_later_one_keeps_its_root() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        replica.write("p.flow", CLEANING);
+        let submit = |replica: &Service, name| {
+            let words = ["submit", "p.flow", &replica.gate(name), "out=out", "--group=site", "--key", name];
+            replica.command(&words, 0).0.trim().to_owned()
+        };
+        replica.write("old.hold", "");
+        let [old, new] = ["old", "new"].map(|name| submit(&replica, name));
+        replica.await_starts("old", 1);
+        forget_runs(&shared, &mut replica);
+        assert_eq!(["new", "old"].map(|name| submit(&replica, name)), [&*new, &*old]);
+        let is_cancelling = replica.get(&format!("/v1/runs/{old}"))["cancelling"] == true;
+        replica.release("old");
+        assert!(!is_cancelling);
+        replica.expect(&old, "succeeded");
+        replica.expect(&new, "succeeded");
+        replica.shell("[ ! old.cleaned -nt new.starts ]");
+        assert_eq!(replica.starts("old"), 1);
+    });
+}
+
+fn fail(replica: &Service) -> String {
+    replica.write("a.fail", "");
+    let id = begin(replica, "a", false);
+    replica.release("a");
+    replica.expect(&id, "failed");
+    id
+}
+
+/// Puts the only run's row back as it was before `work`.
+fn forget(shared: &Shared, replica: &mut Service, work: impl FnOnce(&Service)) {
+    shared.database.sql("CREATE TABLE backup AS TABLE offshoot.runs");
+    work(replica);
+    replica.kill();
+    let columns = "status, message, queued_at, started_at, finished_at, replica, turns, turn, first_turn, known_ending";
+    shared.database.sql(&format!("UPDATE offshoot.runs SET ({columns}) = (SELECT {columns} FROM backup)"));
+    shared.start(replica, &[]);
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_cancel_reaches_the_root_of_a_forgotten_resume() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        let id = fail(&replica);
+        replica.write("a.hold", "");
+        forget(&shared, &mut replica, |replica| {
+            replica.order(&id, "resume", 200);
+            replica.await_starts("a", 2);
+        });
+        replica.order(&id, "cancel", 200);
+        replica.expect(&id, "cancelled");
+        assert_eq!(replica.read("a.cleaned"), "failed\ncancelled\n");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_resume_is_not_given_the_failure_of_a_forgotten_one() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&[]);
+        let id = fail(&replica);
+        let resume = |replica: &Service, code| drop(replica.command(&["submit", "--resume", &id, "--wait"], code));
+        forget(&shared, &mut replica, |replica| (0..2).for_each(|_| resume(replica, 1)));
+        replica.shell("rm a.fail");
+        resume(&replica, 0);
+        assert_eq!(replica.starts("a"), 4);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_cancel_stands_that_the_database_forgot_before_the_runs_replica_saw_it() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = begin(&replica, "a", false);
+        replica.write("note", &format!(r#"{{"queued_at":{}}}"#, u64::MAX));
+        ask_store(&replica, &format!("{}/.offshoot/cancels/{id}", shared.prefix), "-T note");
+        shared.database.control(&["stop"]);
+        shared.database.start();
+        let status = || shared.database.sql("SELECT status FROM offshoot.runs");
+        eventually("the cancel", || status().contains("cancelled").then_some(()));
+    });
+}

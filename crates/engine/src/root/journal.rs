@@ -68,6 +68,7 @@ pub async fn write(
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
                 group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
                 let is_revocable = group.is_revocable;
+                offshoot_run::tenancy::exit_if_over();
                 if health.is_ok() {
                     let ready = match (group.seals, group.has_claim) {
                         (true, _) => store.seal(),

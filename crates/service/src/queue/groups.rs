@@ -41,8 +41,10 @@ pub fn cancelled_by(db: &dyn Db, run: &Run) -> Result<Vec<Row>> {
     rows::all(db, sql, values![run.id, run.submitted_at])
 }
 
-/// Cancels a run that has come back after a restore, if a later one of its group is now ahead of it.
-pub fn cancel_if_overtaken(db: &dyn Db, replica: &str, Row { run, number, .. }: &Row) -> Result<Option<(Row, Cancel)>> {
+/// Gives a run that has come back after a restore a supervisor at once, if a later one of its group is now ahead of it. Any
+/// root that it has may finish, since the later one waits for that. Then comes [`cancel_if_overtaken`].
+pub fn dequeue_if_overtaken(db: &dyn Db, replica: &str, row: &Row) -> Result<Option<(Row, Cancel)>> {
+    let Row { run, number, .. } = row;
     let sql = format!(
         "SELECT id FROM runs WHERE {IS_OLDER} AND submitted_at > ?4 AND (turns > 0 OR finished_at IS NULL) LIMIT 1"
     );
@@ -50,7 +52,13 @@ pub fn cancel_if_overtaken(db: &dyn Db, replica: &str, Row { run, number, .. }: 
         return Ok(None);
     };
     db.execute("UPDATE runs SET superseded_by = ?2 WHERE id = ?1", values![run.id, later])?;
-    rows::cancel(db, replica, &run.id, true).map(Some)
+    rows::dequeue(db, replica, row, false).map(Some)
+}
+
+pub fn cancel_if_overtaken(db: &dyn Db, row: &Row) -> Result {
+    let sql = "UPDATE runs SET cancelling = TRUE WHERE id = ?1 AND status = 'running'
+        AND EXISTS (SELECT 1 FROM runs AS other WHERE other.id = runs.superseded_by AND other.number < runs.number)";
+    db.execute(sql, values![row.run.id])
 }
 
 pub fn check_not_superseded(run: &Run) -> Result {

@@ -49,6 +49,7 @@ use crate::folder::RunFolder;
 use crate::metrics::Metrics;
 use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::room::Room;
+use crate::root::Root;
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::{Database, Db};
 use key_notes::KeyNote;
@@ -302,6 +303,9 @@ impl Queue {
         if new.group.is_some() && !is_fresh {
             new.first_submitted_at = self.noted_place(&id).await?;
         }
+        if !is_fresh {
+            new.last_queued_at = self.queued_at_of_noted_cancel(&id).await?;
+        }
         let (replica, is_back) = (self.replica.clone(), new.first_submitted_at.is_some());
         let supersedes = matches!(&*request, Request::Submit(it) if it.supersede);
         drop(request);
@@ -317,14 +321,16 @@ impl Queue {
             if let Some(seal) = seal.filter(|_| is_new) {
                 seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
             }
-            let overtaken = (is_new && is_back).then(|| groups::cancel_if_overtaken(db, &replica, &row)).transpose()?;
+            let overtaken =
+                (is_new && is_back).then(|| groups::dequeue_if_overtaken(db, &replica, &row)).transpose()?;
             let cancelled = match overtaken.flatten() {
                 None if is_new && supersedes => groups::cancel_older(db, &replica, &row)?,
                 overtaken => Vec::from_iter(overtaken),
             };
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
-            let superseded = Vec::from_iter(cancelled.iter().map(|(row, _)| row.clone()));
+            let superseded =
+                Vec::from_iter(cancelled.iter().map(|(row, _)| row).filter(|row| row.run.cancelling).cloned());
             Ok(((row, is_new, superseded), Affected { cancelled, claimed }))
         };
         let (row, is_new, superseded) = self.change_and_follow_up(&id, insert).await?;
@@ -422,6 +428,7 @@ impl Queue {
             priority,
             group,
             first_submitted_at: None,
+            last_queued_at: None,
         })
     }
 
@@ -430,9 +437,14 @@ impl Queue {
         // Without replicas, an earlier request may have ended the run, and failed to note that.
         let is_noted = if row.run.status.is_over() { self.is_shared() } else { self.try_to_note_cancel(&row).await? };
         let noted = is_noted.then(|| Stage::of(&row));
-        let (queue, may_have_begun) = (self.clone(), self.may_have_begun(row).await);
+        let is_resumed =
+            matches!(self.forgotten_term(&row).await?, Some((_, None))) || self.has_forgotten_root(&row).await;
+        let (queue, may_have_begun) = (self.clone(), is_resumed || self.may_have_begun(row.clone()).await);
         let cancel = move |db: &dyn Db, id: &str| {
             db.confirm_reads()?;
+            if is_resumed {
+                rows::reopen(db, &row)?;
+            }
             let (row, cancel) = rows::cancel(db, &queue.replica, id, may_have_begun)?;
             if cancel == Cancel::Ended {
                 queue.note_ending(db, &row)?;
@@ -463,20 +475,49 @@ impl Queue {
         }
     }
 
+    /// With replicas, the last term of a run that was resumed after the end that its row has, and any ending in it.
+    async fn forgotten_term(&self, row: &Row) -> Result<Option<(Term, Option<Status>)>> {
+        if !(self.is_shared() && row.is_resumable() && row.term_in_store().is_some()) {
+            return Ok(None);
+        }
+        let row = row.clone();
+        let look = move || {
+            let Some(keeper) = Term::last(&row.run.state)?.filter(|keeper| row.is_later(keeper)) else {
+                return Ok(None);
+            };
+            keeper.ending().map(|ending| Some((keeper, ending.map(|ending| ending.status))))
+        };
+        let unavailable = |error| Error::Unavailable(format!("cannot look for the run's last root: {error}"));
+        blocking(move || look().map_err(unavailable)).await
+    }
+
+    /// Without replicas, whether such a run has a root at work.
+    async fn has_forgotten_root(&self, row: &Row) -> bool {
+        let folder = self.folder(&row.run.id);
+        !self.is_shared() && row.is_resumable() && blocking(move || Root::answers_in(&folder)).await.unwrap_or(false)
+    }
+
     pub async fn resume(self: &Arc<Self>, id: &str, again: Vec<String>) -> Result<Run> {
         let row = self.row(id).await?;
         let (run, folder) = (row.run.clone(), self.folder(id));
+        let forgotten = self.forgotten_term(&row).await?;
         let was_cancelled = self.is_shared() && !run.cancelling && self.is_cancel_noted(&row).await?;
         if was_cancelled {
             self.remove_note(RunNote::Cancel, id).await?;
         }
-        if run.status.is_over() && run.state.starts_with("s3://") {
+        if row.is_resumable() {
             // If the store is out of reach, the root still refuses to leave a gap.
             _ = crate::blocking(move || folder.restart_stdout(run.state.as_ref())).await;
         }
-        let queue = self.clone();
+        let (queue, seen) = (self.clone(), row.clone());
         let resume = move |db: &dyn Db, id: &str| {
             db.confirm_reads()?;
+            // Or else its supervisor would take that term's failure for the answer to this request.
+            if let Some((keeper, Some(status))) = forgotten
+                && status != Status::Succeeded
+            {
+                rows::learn_of_term(db, &seen, &keeper, status != Status::Invalid)?;
+            }
             let was_over = rows::get(db, id)?.run.status.is_over();
             let row = rows::resume(db, id, &again, queue.options.queue)?;
             if was_over {

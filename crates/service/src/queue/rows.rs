@@ -57,6 +57,10 @@ impl Row {
         Location::is_object(self.run.state.as_bytes()).then(term)
     }
 
+    pub fn is_resumable(&self) -> bool {
+        self.run.status.is_over() && self.run.status != RunStatus::Ended(Status::Succeeded)
+    }
+
     /// Whether a term is one of this run's since it last left the queue.
     pub fn is_recent(&self, term: &Term) -> bool {
         term.name == self.first_term || self.terms_at(term) >= Some(self.terms)
@@ -93,6 +97,8 @@ pub struct NewRun {
     pub group: Option<String>,
     /// For a run of a group that the database has forgotten.
     pub first_submitted_at: Option<f64>,
+    /// For a forgotten run that was cancelled, since a later time would pass for a resume.
+    pub last_queued_at: Option<f64>,
 }
 
 /// An idempotency key, as it is stored.
@@ -269,6 +275,7 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
         priority,
         group,
         first_submitted_at,
+        last_queued_at,
     } = new;
     if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
         return Ok((earlier, false));
@@ -282,12 +289,12 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
         priority, group_name, release) VALUES (?1, ?2, ?3, ?4, ?5, ?13, ?6, ?7, ?8, ?9, ?10, ?11, ?12) RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
-    let first = first_submitted_at.unwrap_or(now);
+    let (first, last) = (first_submitted_at.unwrap_or(now), last_queued_at.unwrap_or(now));
     let row = one(
         db,
         sql,
         values![
-            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, first
+            id, key, digest, name, state_url, last, owner.name, owner.team, edition, priority, group, VERSION, first
         ],
     )?;
     if !secrets.is_empty() || !parts.is_empty() {
@@ -421,15 +428,7 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
         RunStatus::Queued | RunStatus::Waiting
             if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
         {
-            let sql = "UPDATE runs SET status = 'running', cancelling = TRUE, started_at = ?1,
-                queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END,
-                replica = CASE instr(?2, home) WHEN 1 THEN ?2 END,
-                turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
-            let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
-            let row = one(db, sql, values![db.now()?, replica, term, id])?;
-            // The replica that has its folder takes it as an orphan.
-            let is_elsewhere = row.has_home && if_in_care_of(db, replica, id)?.is_none();
-            (row, if is_elsewhere { Cancel::Noted } else { Cancel::Dequeued })
+            dequeue(db, replica, &row, true)?
         }
         RunStatus::Queued => {
             let sql =
@@ -444,6 +443,36 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
     })
 }
 
+/// Begins a term that needs no place.
+pub fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<(Row, Cancel)> {
+    let id = &row.run.id;
+    let sql = "UPDATE runs SET status = 'running', cancelling = ?5, started_at = ?1,
+        queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END,
+        replica = CASE instr(?2, home) WHEN 1 THEN ?2 END,
+        turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
+    let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
+    let row = one(db, sql, values![db.now()?, replica, term, id, is_cancelling])?;
+    // The replica that has its folder takes it as an orphan.
+    let is_elsewhere = row.has_home && if_in_care_of(db, replica, id)?.is_none();
+    Ok((row, if is_elsewhere { Cancel::Noted } else { Cancel::Dequeued }))
+}
+
+/// An ended row from a backup learns of a later term, unless it has changed since it was read.
+pub fn learn_of_term(db: &dyn Db, row: &Row, keeper: &Term, has_run: bool) -> Result {
+    let sql = "UPDATE runs SET turns = ?3, turn = ?4, first_turn = ?4, has_run = has_run OR ?5
+        WHERE id = ?1 AND turn = ?2 AND finished_at IS NOT NULL";
+    db.execute(sql, values![row.run.id, row.term, row.terms_at(keeper), keeper.name, has_run])
+}
+
+/// Such a row is queued again if that term hasn't ended. Cancel it in the same transaction, since it may be superseded.
+pub fn reopen(db: &dyn Db, row: &Row) -> Result {
+    let current = get(db, &row.run.id)?;
+    if current.term == row.term && current.run.status.is_over() {
+        queue_again(db, &row.run.id, &[])?;
+    }
+    Ok(())
+}
+
 /// A run that is under way is left as it is, so that the request can be repeated.
 pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Result<Row> {
     let row = get(db, id)?;
@@ -456,6 +485,10 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
     }
     shares::check_room(db, &row.run.team, queued_max)?;
     check_unused(db, &row.run.state)?;
+    queue_again(db, id, again)
+}
+
+fn queue_again(db: &dyn Db, id: &str, again: &[String]) -> Result<Row> {
     let sql =
         "UPDATE runs SET status = 'queued', queued_at = ?1, message = NULL, started_at = NULL, finished_at = NULL,
         deaths = 0, again = ?2, outputs = 'unknown' WHERE id = ?3 RETURNING *";

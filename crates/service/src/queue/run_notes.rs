@@ -41,7 +41,8 @@ impl Stage {
     }
 }
 
-/// A run that waits has no supervisor to find its cancel. The database may have been restored whenever it is reached anew.
+/// A supervisor looks for a cancel only as it begins, and a run that waits has none. The database may have been restored
+/// whenever it is reached anew.
 pub async fn keep_recalling_cancels(queue: Arc<Queue>) {
     let mut connections = queue.changes.listen(String::new());
     loop {
@@ -52,6 +53,19 @@ pub async fn keep_recalling_cancels(queue: Arc<Queue>) {
             }
         }
         connections.next().await;
+        let in_care = || {
+            let replica = queue.replica.clone();
+            queue.database.read(move |db| rows::in_care_of(db, &replica))
+        };
+        for row in persist(in_care).await.into_iter().filter(|row| !row.run.cancelling) {
+            let cancel = || {
+                let seen = row.clone();
+                queue.change(&row.run.id, move |db, _| rows::note_cancelling(db, &seen))
+            };
+            if persist(|| queue.is_cancel_noted(&row)).await {
+                persist(cancel).await;
+            }
+        }
     }
 }
 
@@ -90,6 +104,11 @@ impl Queue {
     pub(super) async fn is_cancel_noted(&self, row: &Row) -> Result<bool> {
         let note = self.with_note(RunNote::Cancel, &row.run.id, notes::read).await?;
         Ok(note.is_some_and(|json| !serde_json::from_slice(&json).is_ok_and(|stage: Stage| stage.is_passed_by(row))))
+    }
+
+    pub(super) async fn queued_at_of_noted_cancel(&self, id: &str) -> Result<Option<f64>> {
+        let note = self.with_note(RunNote::Cancel, id, notes::read).await?;
+        Ok(note.and_then(|json| serde_json::from_slice(&json).ok()).map(|stage: Stage| stage.queued_at as f64 / 1e6))
     }
 
     pub(super) async fn note_place(&self, run: &Run) -> Result {

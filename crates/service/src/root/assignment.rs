@@ -185,6 +185,7 @@ impl Assignment {
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),
             outbox: self.term.is_some().then(|| folder.path.clone()),
             is_in_group: self.is_in_group,
+            lock: (!self.has_replicas).then(|| folder.root_lock()),
             host_scratch: host_scratch.clone(),
             bulletin: bulletin.clone().filter(|_| prefix == self.prefix.as_deref()),
             shared_paths: self.was_accepted_as_movable.then(|| shared_paths.to_vec()),

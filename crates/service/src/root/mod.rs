@@ -78,6 +78,11 @@ impl Root {
         Ok(is_live.then_some(Self::Found { lock, pid }))
     }
 
+    /// Unlike the lock alone, which whoever looks for a root holds for a moment, this is proof of one. It blocks.
+    pub fn answers_in(folder: &RunFolder) -> Result<bool> {
+        Ok(takes(&folder.local_state, Request::Status) && Self::find(folder)?.is_some())
+    }
+
     /// Says how it ended. Cancelling this loses nothing.
     pub async fn wait(&mut self) -> String {
         match self {

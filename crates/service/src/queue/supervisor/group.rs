@@ -30,6 +30,10 @@ impl Supervisor {
     pub(super) async fn take_turn_in_group(&mut self) {
         let (queue, run) = (self.queue.clone(), self.row.run.clone());
         let Some((prefix, group)) = queue.options.shared_state().zip(run.group) else { return };
+        if run.superseded_by.is_some() && !run.cancelling {
+            self.change(groups::cancel_if_overtaken).await;
+            self.refresh().await;
+        }
         let url = format!("{prefix}/.offshoot/groups/{}", blake3::hash(format!("{}\n{group}", run.team).as_bytes()));
         let latest = with_note(&url, notes::read).await.and_then(|json| serde_json::from_slice::<Latest>(&json).ok());
         if let Some(Latest { id, state, submitted_at }) = latest.filter(|latest| latest.id != run.id) {

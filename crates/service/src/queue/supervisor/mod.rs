@@ -256,7 +256,14 @@ impl Supervisor {
     /// Never returns once the term has ended.
     async fn refresh(&mut self) {
         match persist(|| self.queue.row_if_any(&self.row.run.id)).await {
-            Some(row) if row.term == self.row.term && row.run.status == RunStatus::Running => self.row = row,
+            Some(mut row) if row.term == self.row.term && row.run.status == RunStatus::Running => {
+                // Only a database that has lost commits takes a cancel back within a term.
+                if self.row.run.cancelling && !row.run.cancelling {
+                    self.change(rows::note_cancelling).await;
+                    row.run.cancelling = true;
+                }
+                self.row = row;
+            }
             _ => {
                 self.dismissal.notify_one();
                 std::future::pending().await
