@@ -23,6 +23,10 @@ fn may_need_check(node: &Node) -> bool {
         && node.args.first().is_some_and(|peek| *peek != Expr::Const(Value::Bool(true)))
 }
 
+fn makes_chunks(op: &Op) -> bool {
+    matches!(op, Op::Builtin { name, .. } if matches!(&**name, "chunks" | "chunks_at" | "content_chunks"))
+}
+
 pub fn read_on(graphs: &mut Graphs) {
     // The last first, so that the places of the others hold.
     for ((id, at), check) in find_checks(graphs).into_iter().rev() {
@@ -77,7 +81,15 @@ fn find_checks(graphs: &Graphs) -> BTreeMap<(GraphId, usize), Check> {
     };
     let flows = flows(graphs);
     let next = |from: Wire| flows.get(&from).into_iter().flatten().copied();
-    let lacks_checksum = reach_by_calls(wires(|op| may_not_end(op) || stops_reading(op), |node| &node.outputs), next);
+    let is_bytes = |(id, wire): Wire| graphs[id as usize].0.wires[wire as usize] == Shape::Stream(Type::Byte);
+    let chunks = wires(makes_chunks, |node| &node.outputs);
+    let chunks = reach_by_calls(chunks, |from| next(from).filter(|&(to, _)| !is_bytes(to)));
+    // A step that picks whole files, or their names, cuts no archive short.
+    let truncating = nodes(graphs).filter(|&(id, _, node)| {
+        stops_reading(&node.op) && node.inputs.iter().any(|&wire| is_bytes((id, wire)) || chunks.contains(&(id, wire)))
+    });
+    let truncated = truncating.map(|(id, _, node)| (id, node.outputs[0]));
+    let lacks_checksum = reach_by_calls(truncated.chain(wires(may_not_end, |node| &node.outputs)), next);
     let cut = wires(stops_reading, |node| &node.inputs);
     let joined = wires(|op| matches!(op, Op::Each { .. }), |node| &node.outputs);
     let searched = wires(|op| matches!(op, Op::Each { stop_early: Some(_), .. }), |node| &node.outputs);

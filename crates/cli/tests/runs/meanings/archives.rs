@@ -298,6 +298,26 @@ fn a_reader_that_stops_early_does_not_miss_a_wrong_checksum() {
 }
 
 #[test]
+fn only_a_step_that_could_cut_an_archive_short_waives_its_checksum() {
+    let folder = made_by(
+        "seq 3000000 | gzip -1 > sound; cp sound damaged
+         printf 0000 | dd of=damaged bs=1 seek=$(($(stat -c %s sound) - 8)) conv=notrunc",
+    );
+    let start = |steps: &str, name| folder.start_body(&format!("{} | stdout()", steps.replace("NAME", name)), "");
+    for whole in [
+        r#"read_files("NAME") | take(3) | each(f => f.data | gunzip() | take(1))"#,
+        r#"zip(read_files("NAME"), range(3)) | each(pair => pair.left.data | gunzip() | take(1))"#,
+        r#"bytes("NAME") | lines() | take(3) | each(path => read(path)) | gunzip() | take(1)"#,
+    ] {
+        start(whole, "damaged").ends("failed").assert_says("damaged");
+        assert_eq!(start(whole, "sound").succeeds().text(), "1");
+    }
+    for cut in ["take(100000)", "chunks(50000) | take(2) | each(f => f.data)"] {
+        assert_eq!(start(&format!(r#"read("NAME") | {cut} | gunzip() | take(1)"#), "sound").succeeds().text(), "1");
+    }
+}
+
+#[test]
 fn a_checksum_counts_only_if_a_branch_that_reads_the_data_is_taken() {
     let folder = made_by(
         "seq 3000000 | gzip -1 > sound; cp sound damaged; echo plain > plain
