@@ -6,13 +6,13 @@
 attempt() {
     rm -rf st go one two; cat > p.flow <<P
 treatment f() -> Stream<Byte> {
-    let t = range(0) | each(i => { let s = sh("echo a").stdout; (a: s, b: s | xor(3), c: s) }, keep_going: true)
+    let t = range(0) | each(i => { let s = exec(["sh", "-c", "echo a"]).stdout; (a: s, b: s | xor(3), c: s) }, keep_going: true)
     concat(t.a, t.c)
 }
 treatment main() {
     f() | write("one")
     $1 | write("two")
-    sh("sleep .5; test -e $W/go")
+    exec(["sh", "-c", "sleep .5; test -e $W/go"])
 }
 P
     "$OLD_OFFSHOOT" run p.flow -q --state st --lease 1s 2> /dev/null; [ $? = 1 ] || exit 99
