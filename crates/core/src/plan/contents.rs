@@ -47,6 +47,8 @@ impl Contents {
     pub const BREAKS_OFF: Self = Self(1 << 18);
     /// One whose output may do so only before it has begun.
     pub const STILLBORN: Self = Self(1 << 19);
+    /// A built-in with several inputs. The start of one may come in the middle of its output.
+    pub const JOINS: Self = Self(1 << 40);
     /// A command that may be stopped once its readers have, and so needn't end by itself. Of a wire: it comes from one.
     pub const UNCHECKED: Self = Self(1 << 20);
     /// An `each` with `stop_early`.
@@ -169,6 +171,7 @@ impl<'a> Inventory<'a> {
             _ if rejects && node.outputs.len() > 1 => Contents::BREAKS_OFF,
             _ => Contents::default()
                 .with(Contents::REJECTS, rejects)
+                .with(Contents::JOINS, risks::joins(node))
                 .with(Contents::FALLIBLE_START, Hidden::of(&node.op) == Some(Hidden::Content)),
         }
     }

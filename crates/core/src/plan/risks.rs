@@ -5,6 +5,10 @@ use super::{Contents, Wire, bodies};
 use offshoot_graph::{CommandOption, Graph, Node, Op, Shape, WireId};
 use offshoot_treatment::Hidden;
 
+pub(super) fn joins(node: &Node) -> bool {
+    matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none()
+}
+
 /// The risks of a node's outputs. `own` is what it holds or does itself.
 pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents {
     use Contents as C;
@@ -15,22 +19,25 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let is_from_stdin = [own, blocks, inputs].iter().any(|it| it.has(C::STDIN));
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
+    let is_known_to_end = !is_endless && !own.has(C::COMMAND) && !inputs.has(C::UNCHECKED);
     // A command sees to its own inputs.
     let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true).with(C::FALLIBLE_START, true);
     let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
-    let joins = matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none();
+    let joined = own.with(inputs, true);
+    let may_join = |start| own.has(C::JOINS) && joined.has(start);
     // A caught command's outputs may come by way of the root's store, whose readers know nothing of it.
     let guards = Hidden::of(&node.op) == Some(Hidden::Unless) && node.inputs.len() > 1 && !inputs.has(caught);
     own.only(passed)
         .with(inputs, true)
         .with(C::POOLED, is_pooled)
         .with(C::STDIN, is_from_stdin)
-        .with(C::FALLIBLE, joins && inputs.has(C::FALLIBLE_START))
+        .with(C::FALLIBLE, joins(node) && inputs.has(C::FALLIBLE_START))
+        .with(C::FALLIBLE, is_known_to_end && may_join(C::FALLIBLE_START))
         .with(C::ENDLESS, is_endless)
         .with(C::REVOCABLE, is_revocable)
         .with(C::BREAKS_OFF, guards)
         .with(C::STILLBORN, blocks.has(caught))
-        .with(C::BREAKS_OFF, joins && inputs.has(C::STILLBORN))
+        .with(C::BREAKS_OFF, may_join(C::STILLBORN))
 }
 
 /// A risk that is followed through each output of a graph by itself, since a reader that feared it in vain might hang.

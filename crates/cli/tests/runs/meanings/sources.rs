@@ -55,3 +55,23 @@ fn a_linked_folder_that_cannot_be_reached_fails_the_glob() {
     let said = shell(&folder, &format!("chown 1234 closed; chmod 700 closed; ! {run} 2>&1"));
     assert!(said.contains("`two/`: Permission denied"), "{said}");
 }
+
+#[test]
+fn a_command_that_exits_early_does_not_miss_a_later_part_that_cannot_begin() {
+    let folder = made_by("seq 5000000 > first; ln -s missing link");
+    let parts = r#"concat(read("first"), read("missing"))"#;
+    for data in [
+        format!("let data = {parts}"),
+        format!("let data = {parts} on engine()"),
+        r#"let last = read("missing"); let data = concat(read("first"), last)"#.into(),
+    ] {
+        let body = format!(
+            r#"let all = try {{ {data}; (data | sh("head -1")).stdout }}
+            concat(all.value, bytes("{{all.ok}}")) | stdout()"#
+        );
+        assert_eq!(folder.start_body(&body, "").succeeds().text(), "false", "{data}");
+    }
+    let item = r#"let data = concat(read("first"), f.data); data | sh("head -1")"#;
+    let body = format!(r#"read_files("link") | each(f => {{ {item} }}) | stdout()"#);
+    folder.start_body(&body, "").ends("failed").assert_says("has no `data`");
+}
