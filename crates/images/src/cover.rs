@@ -11,9 +11,6 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, chown};
 use std::path::{Path, PathBuf};
 
-/// A new number retires the covers that have been made.
-pub const GENERATION: u8 = 2;
-
 /// `stacked` are the folders that layers have at one path, from the top down. `cover` is that path in the cover, and is made only
 /// if it is needed.
 pub fn make(stacked: &[PathBuf], cover: &Path) -> io::Result<()> {

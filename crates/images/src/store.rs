@@ -200,9 +200,11 @@ impl Store {
     }
 
     async fn cover(&self, layers: &[HeldLayer]) -> io::Result<HeldLayer> {
+        /// A new number retires the covers that have been made.
+        const GENERATION: u8 = 2;
         let folders = Vec::from_iter(layers.iter().map(|layer| layer.folder.clone()));
         let names = PathBuf::from_iter(folders.iter().filter_map(|folder| folder.file_name()));
-        let names = names.join(cover::GENERATION.to_string());
+        let names = names.join(GENERATION.to_string());
         let name = format!("cover-{}", Digest::of(offshoot_os::path_bytes(&names)).hex());
         let fill: Fill = Box::new(move |part| cover::make(&folders, part));
         hold(self.folder.join("layers").join(name), async { Ok(fill) }).await
