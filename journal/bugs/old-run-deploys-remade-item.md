@@ -1,0 +1,13 @@
+# old-run-deploys-remade-item
+
+Status: open
+Part: 1
+
+- **Found by** a model, testing the fix of [each-forgets-repeatable-attempts](each-forgets-repeatable-attempts.md).
+- **How it showed.** A run that 0.3.0 began has built and tested packages in an `each`, with a `repeatable` command. If `resume`
+  builds an early one differently, a `once` command still deploys it untested.
+- **Promise.** CORE-2, CORE-6.
+- **Likely cause.** 0.3.0 dropped the checkpoints of joined items, so `earlier_ends`
+  (crates/core/src/execution/command/repeating.rs) has nothing to compare with, and `CHANGES` (crates/run/src/changes.rs) lets
+  the run go on. Refusing it would also stop such runs whose commands do repeat.
+- **Test.** `checks/open-bugs/tests/old-run-deploys-remade-item`, which is expected to fail.
