@@ -8,3 +8,5 @@ submit() { "$OFFSHOOT" submit p.flow --upload src --wait 2> said; }
 mkdir src; submit || exit 2
 ln -s build/gen src/gen; "$OFFSHOOT" run -q p.flow || exit 2
 submit || { echo "expected a success; got $(tail -n 2 said)"; exit 1; }
+touch src/build; "$OFFSHOOT" run -q p.flow || exit 2
+submit || { echo "expected a success with a file in the link's way; got $(tail -n 2 said)"; exit 1; }

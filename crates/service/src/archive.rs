@@ -172,7 +172,7 @@ impl Packing {
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
                 let target = source.read_link().map_err(about(source))?;
-                if !self.given.is_empty() && matches!(source.try_exists(), Ok(false)) {
+                if !self.given.is_empty() && dangles(source) {
                     archive.append_pax_extensions([("comment", DANGLING_COMMENT)])?;
                 }
                 append_link(archive, header_of(&file), tar::EntryType::Symlink, name, &target)
@@ -435,6 +435,10 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         None => sync(&mut unsynced).and_then(|()| sync_folders(folder))?,
     }
     Ok(dangling)
+}
+
+fn dangles(link: &Path) -> bool {
+    link.metadata().is_err_and(|error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
 }
 
 pub(crate) fn plain(name: &Path) -> PathBuf {
