@@ -9,5 +9,5 @@ Status: fixed
   search for a mode stopped at both.
 - **Fix:** Only the first is marked as implied, and the search goes on below it.
 - **Test:** `an_unlisted_folder_keeps_its_mode_if_it_is_emptied_but_not_if_it_is_deleted` (crates/cli/tests/images/layers.rs).
-- **Cost:** A layer with either kind of folder that 0.3.0 has unpacked is pulled again, and 0.3.0 takes the new one for damaged
-  if it has the first kind. Each cover is made again once.
+- **Cost:** A layer with either kind of folder that 0.3.0 has unpacked is pulled again,
+  [beside the old copy](releases-replace-shared-layer.md). Each cover is made again once.

@@ -26,6 +26,8 @@ mod cover {
     use std::io;
     use std::path::{Path, PathBuf};
 
+    pub const GENERATION: u8 = 0;
+
     pub fn make(_layers: &[PathBuf], _cover: &Path) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -41,6 +43,10 @@ mod layer {
 
     pub fn hides_all_below(_folder: &Path) -> bool {
         false
+    }
+
+    pub fn is_ambiguous(_layer: &Path) -> io::Result<bool> {
+        Ok(false)
     }
 }
 

@@ -12,11 +12,7 @@ pub fn of_tree(layer: &Path) -> io::Result<Vec<u8>> {
     let (mut hasher, mut folders) = (Sha256::new(), vec![PathBuf::new()]);
     while let Some(relative) = folders.pop() {
         let folder = layer.join(&relative);
-        hasher.update(match [hides_all_below(&folder), is_implied(&folder)] {
-            // 0.3.0 gave both marks to a folder that replaced a whiteout too, so such a layer of its must be pulled again.
-            [true, true] => [2, 2],
-            marks => marks.map(u8::from),
-        });
+        hasher.update([hides_all_below(&folder), is_implied(&folder)].map(u8::from));
         let mut entries = folder.read_dir()?.collect::<io::Result<Vec<_>>>()?;
         entries.sort_by_cached_key(|entry| entry.file_name());
         for entry in entries {

@@ -6,6 +6,7 @@
 //! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
 //! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
 //! - `layers/HEX.pull` is locked by the one who pulls it. If that one stands still, the next has `pull1` and `part1`.
+//! - `layers/exact-HEX` stands in for a layer that 0.3.0 has left ambiguous, and may still be using.
 //! - `layers/cover-HEX` is the cover of a list of layers. It is sealed, locked and removed like a layer.
 
 use crate::digest::Digest;
@@ -170,6 +171,15 @@ impl Store {
     }
 
     async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
+        let held = self.layer_at(layer.digest.hex(), source, layer).await?;
+        let folder = held.folder.clone();
+        match tokio::task::spawn_blocking(move || layer::is_ambiguous(&folder)).await?? {
+            true => self.layer_at(&format!("exact-{}", layer.digest.hex()), source, layer).await,
+            false => Ok(held),
+        }
+    }
+
+    async fn layer_at(&self, place: &str, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
         let (name, mut fetched) = (layer.digest.to_string(), None);
         let pull = async {
             let (blob, layer) = (self.fetch(source, layer, source.exchange).await?, layer.clone());
@@ -178,7 +188,7 @@ impl Store {
                 move |part: &Path| layer::unpack(layer.decompress(blob.reader()?)?, part).map(|()| blob.keep());
             Ok(Box::new(unpack) as Fill)
         };
-        let held = hold(self.folder.join("layers").join(layer.digest.hex()), pull).await;
+        let held = hold(self.folder.join("layers").join(place), pull).await;
         let exchange = source.exchange.filter(|_| fetched.is_none()).cloned();
         let kept = tokio::task::spawn_blocking(move || Blob::offer_kept(&exchange?, &name)).await?;
         let held = held.map(|held| HeldLayer { _offered: kept.map(Arc::new).or(fetched), ..held });
