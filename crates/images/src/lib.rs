@@ -26,8 +26,6 @@ mod cover {
     use std::io;
     use std::path::{Path, PathBuf};
 
-    pub const GENERATION: u8 = 0;
-
     pub fn make(_layers: &[PathBuf], _cover: &Path) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
