@@ -1,7 +1,7 @@
 # any-unwrap-opens-gate
 
 Status: open
-Part: 3
+Part: 1
 
 - **Found by** a model, testing gates.
 - **How it showed.** An `after` on the results of caught tests is refused, unless a lambda on the way has an `unwrap` of anything,

@@ -1,7 +1,7 @@
 # taken-bytes-used-before-checksum
 
 Status: open
-Part: 3
+Part: 1
 
 - **Found by** a model, testing readers that stop early.
 - **How it showed.** `gunzip() | take(n)` reads on to the checksum, but nothing waits for it. Damaged bytes replace a good file,
