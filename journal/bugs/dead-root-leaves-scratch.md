@@ -7,4 +7,4 @@ Part: 3
 - **How it showed.** After a root is killed and its run resumed to success, two files stay in the old scratch folder.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/dead-root-leaves-scratch`, which is expected to fail.

@@ -11,4 +11,4 @@ Part: 1
 - **Tried.** Two designs, neither built. Journalling each removal before it is sent makes the state grow, which `retain` promises
   not to. A new root could instead doubt the removals of the commit that it finishes. But then an ordinary take-over fails a run
   for 30 minutes if its names come again, and a paused root may still sign its request later than that.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/dead-roots-delete-takes-new-segment`, which is expected to fail.

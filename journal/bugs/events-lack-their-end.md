@@ -7,4 +7,4 @@ Part: 3
 - **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`. Seen once.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/events-lack-their-end`, which is expected to fail.

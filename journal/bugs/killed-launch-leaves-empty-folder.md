@@ -6,4 +6,4 @@ Part: 3
 - **Found by** a model, fixing [killed-launch-leaves-folder](killed-launch-leaves-folder.md).
 - **How it showed.** A supervisor that is killed just as it makes an engine's folder leaves that folder, with no data in it.
 - **Likely cause.** The folder, its lock and its record are made by separate calls.
-- **Test.** None. With its kill aimed at a launch, `local_engines_are_kept_warm` failed 3 times in 120.
+- **Test.** `checks/open-bugs/tests/killed-launch-leaves-empty-folder`, which is expected to fail.

@@ -7,4 +7,4 @@ Part: 1
 - **How it showed.** A served run that 0.3.0 accepted, with `keep_going`, runs a failed step again when its root is replaced,
   and may succeed.
 - **Likely cause.** Only later runs record such failures.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/old-run-forgets-failed-steps`, which is expected to fail.

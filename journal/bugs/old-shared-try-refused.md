@@ -12,3 +12,4 @@ Status: open
 - **Tried:** Passing over the check of the layout was weighed. The steps inside that body have other numbers, so a checkpoint or
   the claim of a `once` command could be taken for another step's. Telling that the difference is confined to a body with no
   records would take that release's wrong graph, compiled and planned again.
+- **Test.** `checks/open-bugs/tests/old-shared-try-refused`, which is expected to fail.

@@ -10,4 +10,4 @@ Part: 1
 - **Likely cause.** Such a root tells nobody its confinement, so `has_withdrawn_rights` in crates/service/src/queue/rights.rs
   knows only that it has one.
 - **Tried.** Replacing all such roots would fail every `once` command that is under way at an upgrade.
-- **Test.** None.
+- **Test.** `checks/open-bugs/tests/older-root-keeps-withdrawn-place`, which is expected to fail.

@@ -7,4 +7,4 @@ Part: 3
 - **How it showed.** A refused `resume` of a copy keeps the original from thawing its `once` command. Seen once.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/refused-copy-spends-tokens`, which is expected to fail.

@@ -13,3 +13,4 @@ Status: open
   which steps are undone, which is a new feature.
 - **Test:** For the advice, `a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again`
   (crates/cli/tests/runs/faults/again.rs).
+- **Test.** `checks/open-bugs/tests/resume-after-finally-skips-set-up`, which is expected to fail.

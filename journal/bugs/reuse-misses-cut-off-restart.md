@@ -8,4 +8,4 @@ Part: 1
 - **Tried.** Taking back, as the root ends, the results of engines that haven't finished. That catches none, since `dismiss_all`
   reports every engine as finished. Taking back those of all that it dismisses would lose a failed run's passed steps. It needs a
   last word from each engine.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/reuse-misses-cut-off-restart`, which is expected to fail.

@@ -8,4 +8,4 @@ Part: 3
   appears with the right bytes, but without its mode and time (from reading, not yet shown).
 - **Likely cause.** The guards in crates/storage/src/remote/upload.rs and completion.rs need the server's own name. The first
   was tried on unknown servers, and fails every upload to MinIO.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/revived-upload-unnoticed-behind-proxy`, which is expected to fail.

@@ -8,4 +8,4 @@ Part: 1
 - **Tried.** No change, since the manual of 0.3.0 promises this: the same key gives the same run "even if the upload or the
   secrets have changed". A job that is retried often has a fresh token. Refusing it would leave it only a new key, and so a
   second run of its `once` commands.
-- **Test.** None.
+- **Test.** `checks/open-bugs/tests/same-key-ignores-new-secret`, which is expected to fail.

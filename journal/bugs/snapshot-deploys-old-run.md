@@ -10,4 +10,4 @@ Part: 1
 - **Tried.** With local state no fix is possible, as for [snapshot-repeats-once](snapshot-repeats-once.md): the disk is bit for
   bit what a power loss at that moment leaves, and its queued runs must then start by themselves.
 - **A fix to try.** With `--state s3://`, keep the note of a group's last run, as `take_turn_in_group` does for replicas.
-- **Test.** None.
+- **Test.** `checks/open-bugs/tests/snapshot-deploys-old-run`, which is expected to fail.

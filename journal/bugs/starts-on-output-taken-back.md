@@ -14,3 +14,4 @@ Status: open
   the same terms.
 - **Why no wait can mend it:** That server, and a command whose input is slow and then fails, look the same until the input ends. The
   first needs its reader to start before that, and the second needs it not to. Only a new option could tell them apart.
+- **Test.** `checks/open-bugs/tests/starts-on-output-taken-back`, which is expected to fail.

@@ -8,4 +8,4 @@ Part: 3
   twice.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/unchecked-producer-passes-spool`, which is expected to fail.

@@ -7,4 +7,4 @@ Part: 3
 - **How it showed.** A worker's last item writes 30 MB under `disk: 10MiB`, with exit 0. Seen 3 of 3 times.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/worker-passes-disk`, which is expected to fail.
