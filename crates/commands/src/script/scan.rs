@@ -3,7 +3,7 @@
 use super::has;
 use super::jobs::{DIRECT_SIGNS, is_sender};
 use super::printers::{only_checks, printer};
-use super::servers::Handles;
+use super::servers::{Handles, is_function_head};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -299,7 +299,8 @@ impl<'t> Scanner<'t> {
                 let start = self.at;
                 self.nested(Self::pipeline)?;
                 let pipeline = self.text.get(start..self.at).unwrap_or_default();
-                let killed = handles.follow(pipeline, self.rest(), std::mem::take(&mut may_be_skipped));
+                let killed = handles.follow(pipeline, self.rest(), may_be_skipped);
+                may_be_skipped = is_function_head(pipeline);
                 self.outline.servers.extend(killed);
                 handles.newest = self.follow_newest(handles.newest, start);
                 let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");

@@ -33,6 +33,12 @@ impl Handles {
     }
 }
 
+/// Whether the list's next pipeline is a function's body, which may never run.
+pub(super) fn is_function_head(pipeline: &[u8]) -> bool {
+    let text = pipeline.trim_ascii();
+    text.starts_with(b"function ") || text.ends_with(b"()") && !text.ends_with(b"=()")
+}
+
 /// The variable of `pid=$!` or `pids+=($!)`.
 fn assigned_newest(text: &str) -> Option<String> {
     let word = text.split_whitespace().find(|word| !["local", "declare", "export", "readonly"].contains(word))?;
