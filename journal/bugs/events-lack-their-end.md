@@ -4,7 +4,7 @@ Status: open
 Part: 3
 
 - **Found by** a model.
-- **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`. Seen once.
+- **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
 - **Test.** `checks/open-bugs/tests/events-lack-their-end`, which is expected to fail.

@@ -6,7 +6,7 @@ Part: 1
 - **Found by** a model, fixing [old-root-ignores-new-isolation](old-root-ignores-new-isolation.md).
 - **How it showed.** An isolated root of 0.3.0 that works on through the upgrade keeps an `--allow` or `--expose` that has been
   withdrawn. A dormant engine that is woken keeps its
-  `--allow` too. Known from the code only.
+  `--allow` too.
 - **Likely cause.** Such a root tells nobody its confinement, so `has_withdrawn_rights` in crates/service/src/queue/rights.rs
   knows only that it has one.
 - **Tried.** Replacing all such roots would fail every `once` command that is under way at an upgrade.

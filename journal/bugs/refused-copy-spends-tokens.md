@@ -4,7 +4,7 @@ Status: open
 Part: 3
 
 - **Found by** a model.
-- **How it showed.** A refused `resume` of a copy keeps the original from thawing its `once` command. Seen once.
+- **How it showed.** A refused `resume` of a copy keeps the original from thawing its `once` command.
 - **Likely cause.** Not traced.
 - **Tried.** Nothing yet.
 - **Test.** `checks/open-bugs/tests/refused-copy-spends-tokens`, which is expected to fail.
