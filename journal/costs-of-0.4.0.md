@@ -43,3 +43,21 @@ The same method, against 25e31cf. Only `cat`'s ranges don't overlap.
 | `tree` | GB/s | 0.799, 1.44, 1.29 | 1.29 | 1.06, 1.07, 1.04 | 1.06 | −18% |
 | `cat` | GB/s | 1.25, 1.30, 1.29 | 1.29 | 0.608, 0.619, 0.658 | 0.619 | **−52%** |
 | `each-pool` | Items a second | 39,272, 49,550, 40,856 | 40,856 | 38,518, 34,857, 47,223 | 38,518 | −6% |
+
+## At 523a942f
+
+The same method, with five turns. Only `cat`'s ranges don't overlap, but `tree`'s do only through the older build's first run.
+
+| Row | Figure | Before: every run | Median | After: every run | Median | Change |
+|---|---|---|---:|---|---:|---:|
+| `tree` | GB/s | 0.793, 1.37, 1.42, 1.51, 1.46 | 1.42 | 0.989, 0.979, 1.09, 0.954, 1.11 | 0.989 | **−30%** |
+| `cat` | GB/s | 1.29, 1.42, 1.38, 1.32, 1.42 | 1.38 | 0.642, 0.610, 0.656, 0.634, 0.713 | 0.642 | **−53%** |
+| `each-pool` | Items a second | 30,449, 38,852, 48,406, 42,834, 52,041 | 42,834 | 35,520, 44,990, 44,443, 47,527, 49,589 | 44,990 | +5% |
+
+That repeats three turns at 782c4c6e, in which the virtual cores waited up to 148 s a run for their host, against 21 s above:
+
+| Row | Before | After |
+|---|---|---|
+| `tree` | 0.635, 0.810, 0.614 | 0.992, 1.04, 0.466 |
+| `cat` | 1.09, 1.27, 0.597 | 0.709, 0.617, 0.169 |
+| `each-pool` | 42,350, 50,058, 19,472 | 25,746, 33,591, 26,174 |
