@@ -82,3 +82,8 @@ It failed 5 times in 7, since its command could edit the upload before the run's
 ## `a_signal_excuses_only_the_job…`
 
 It showed [sh-wait-loses-ended-job](bugs/sh-wait-loses-ended-job.md), whose script failed 3 times in 100, and none of 900 once fixed.
+
+## `a_full_slow_link_and_busy_cores_lose_no_engine`
+
+It failed once beside six other fault tests, on a busy host: see [deep-engine-loses-short-lease](bugs/deep-engine-loses-short-lease.md).
+It now runs alone, and the other tests of the network two at a time. Their leases, loads and assertions are unchanged.
