@@ -109,7 +109,8 @@ impl Session {
     pub fn push(&mut self, now: Instant, class: TrafficClass, message: Message) -> usize {
         self.forgotten = false;
         let index = match class {
-            TrafficClass::Urgent if self.pipes.get(URGENT).is_some_and(Pipe::was_ever_connected) => URGENT,
+            // Once that pipe exists, even unconnected, the control pipe passes a full relay.
+            TrafficClass::Urgent if self.pipe(now, URGENT).was_ever_connected() => URGENT,
             TrafficClass::Control | TrafficClass::Urgent => CONTROL,
             TrafficClass::Either if self.pipes[CONTROL].unacknowledged_bytes() < CONTROL_BACKLOG_BYTES => CONTROL,
             TrafficClass::Bulk | TrafficClass::Either => self.choose_bulk_pipe(now),

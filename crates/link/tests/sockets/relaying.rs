@@ -95,6 +95,15 @@ async fn a_full_relay_still_carries_what_a_lease_depends_on() {
     child.hears(&["grant"]).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_relay_carries_a_grant_before_there_is_an_urgent_connection() {
+    let keys = RunKeys::generate();
+    let root = Engine::start(&keys, 0, Options { tunnels_max: 0, ..impatient() });
+    let [parent, child] = [1, 2].map(|id| Engine::start(&keys, id, dial_only(root.peer)));
+    parent.network.send(child.peer, TrafficClass::Urgent, vec!["grant".into()]);
+    child.hears(&["grant"]).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_shuffle_through_a_full_relay_takes_few_calls_for_each_pair() {
     const SIDE: u64 = 8;
