@@ -158,6 +158,8 @@ fn runs_that_a_lost_heir_had_claimed_in_the_database_or_also_in_the_store_go_to_
     with_shared(|shared| {
         let (mut first, mut second) = (shared.replica(&[]), Service::stopped());
         let [a, b] = ["a", "b"].map(|name| begin(&first, name, false));
+        // It is noted by the service, which goes with the first.
+        first.root_pid(&b);
         lose(&mut first, &a);
         lose(&mut first, &b);
         let turn = fs::read_to_string(first.run_path(&b, "root.turn")).unwrap();
@@ -224,8 +226,8 @@ fn a_root_that_stands_still_as_it_starts_does_not_take_the_run_back_or_outlive_i
             begun.iter().for_each(|id| offshoot_os::kill_process(first.root_pid(id)).unwrap());
             let id = begun.unwrap_or_else(|| first.submit(&submission(&first, "a", false)));
             let mut pipe = File::options().write(true).open(first.path("engines")).unwrap();
-            first.kill();
             let root = first.root_pid(&id);
+            first.kill();
             first.shell(&format!("kill -STOP {root}"));
 
             let heir = shared.replica(&[if has_begun { "--concurrency=1" } else { "--concurrency=0" }]);
