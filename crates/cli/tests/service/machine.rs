@@ -78,9 +78,16 @@ fn runs_wait_while_the_disk_is_full_and_lose_none_of_their_resumes() {
         service.start(&["--concurrency", "1", "--resumes", "0"]);
         let first = service.submit_held("first");
         let queued = ["a", "b", "c"].map(|name| (service.submit(&service.submission(name)), name));
-        fs::write(data.join("filler"), vec![1; 16 << 20]).unwrap_err();
+        // A probe of the service's that is under way holds room, which it frees afterwards.
+        eventually("the notice", || {
+            let mut filler = fs::File::options().create(true).append(true).open(data.join("filler")).unwrap();
+            std::io::Write::write_all(&mut filler, &vec![1; 16 << 20]).unwrap_err();
+            service.get(&format!("/v1/runs/{}", queued[0].0));
+            service.read("service.log").contains("disk is full").then_some(())
+        });
         offshoot_os::kill_process(service.root_pid(&first)).unwrap();
-        eventually("the notice", || service.read("service.log").contains("disk is full").then_some(()));
+        let waits = format!("run {first} waits, since the data folder's disk is full");
+        eventually("the run's wait", || service.read("service.log").contains(&waits).then_some(()));
         service.release("first");
         fs::remove_file(data.join("filler")).unwrap();
         for (id, name) in queued.into_iter().chain([(first, "first")]) {
