@@ -136,6 +136,7 @@ test("an attempt that printed nothing is still there after a resume", async () =
   };
   await withPage(submitProgram("silent", `sh('''${script}''', env: { HERE: here })`), async (page) => {
     await page.locator(".steps a").click();
+    await see(page, ".log");
     await press(page, "Cancel");
     await see(page, ".heading .badge", "cancelled");
     writeFileSync(join(folder, "speak"), "");
