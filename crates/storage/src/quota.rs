@@ -209,7 +209,8 @@ impl Quota {
         }
     }
 
-    /// Sets how much of what a sink staged is still stored though it has been published.
+    /// Sets how much of what a sink staged is still stored though it has been published. Bytes must lose their excuse
+    /// before they are released, or they would be taken off `excess` twice.
     pub fn excuse(&self, sink: u64, bytes: u64) {
         let mut state = self.state.lock();
         let before = if bytes == 0 { state.excused.remove(&sink) } else { state.excused.insert(sink, bytes) };

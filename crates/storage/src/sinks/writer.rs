@@ -148,6 +148,7 @@ impl Writer {
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
+        let logged_before = self.state.log.len;
         sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
         drop(sink);
         if self.is_spare {
@@ -155,7 +156,7 @@ impl Writer {
         } else if self.state.kind == Kind::Stored && piece.is_none() {
             root.folder.quota.note_whole(self.state.id, self.state.log.len);
         } else if self.state.kind == Kind::Stored {
-            root.folder.quota.note_stored(piece.as_ref().map_or(0, |piece| piece.size() as u64));
+            root.folder.quota.note_stored(self.state.log.len - logged_before);
         }
         if matches!(piece, Some(Piece::Data(_))) {
             root.report_progress(&self.state);

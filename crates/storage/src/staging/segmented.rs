@@ -87,8 +87,8 @@ impl Segments {
 
     /// Removes the segments that publishing `range` has finished with.
     pub fn trim(&mut self, range: Range<u64>) {
-        (range.start / SEGMENT_BYTES..range.end / SEGMENT_BYTES).for_each(|index| self.remove(index));
         self.folder.quota.excuse(self.sink, range.end % SEGMENT_BYTES);
+        (range.start / SEGMENT_BYTES..range.end / SEGMENT_BYTES).for_each(|index| self.remove(index));
     }
 
     /// Removes the segments that end at or before `offset`.
@@ -212,8 +212,9 @@ impl Segmented {
     }
 
     pub fn discard(&mut self) {
-        let _ = self.truncate(0);
-        self.segments.folder.quota.excuse(self.segments.sink, 0);
+        let folder = self.segments.folder.clone();
+        folder.quota.excuse(self.segments.sink, 0);
+        let _ = folder.quota.while_freeing(|| self.truncate(0));
         let _ = fs::remove_dir_all(&self.segments.path);
     }
 }
@@ -225,4 +226,33 @@ fn split(range: Range<u64>) -> impl DoubleEndedIterator<Item = (u64, Range<u64>)
         let start = index * SEGMENT_BYTES;
         (index, range.start.saturating_sub(start)..(range.end - start).min(SEGMENT_BYTES))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quota::Writing;
+
+    #[test]
+    fn removing_published_bytes_leaves_the_sinks_their_share_of_an_overfull_quota() {
+        const MIB: u64 = 1 << 20;
+        let removals: [fn(&mut Segmented); 2] = [|it| it.segments.trim(3 * MIB..4 * MIB), Segmented::discard];
+        for remove in removals {
+            let state = tempfile::tempdir().unwrap();
+            let folder = Arc::new(Folder::lock(state.path()).unwrap());
+            folder.quota.add(40 * MIB);
+            folder.quota.set_limit(16 * MIB);
+            folder.quota.set_patience(std::time::Duration::ZERO);
+            folder.quota.note_followed(1, 0);
+            let path = segments_path(&folder.path, 2);
+            let segments = Segments { folder: folder.clone(), sink: 2, path, open: None };
+            let mut sink = Segmented { segments, known: Checkpoints::default(), writing: None };
+            sink.write(0, &vec![0; SEGMENT_BYTES as usize]).unwrap();
+            sink.close();
+            sink.segments.trim(0..3 * MIB);
+            remove(&mut sink);
+            folder.quota.add(4 * MIB);
+            assert!(folder.quota.wait_for_room(Writing::Output, String::new, || Ok(())).is_ok());
+        }
+    }
 }
