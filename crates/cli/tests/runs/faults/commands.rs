@@ -127,6 +127,8 @@ fn a_death_in_a_late_item_keeps_the_items_before_it() {
         ''', env: { N: n }) on pool(size: 1)) | xor(0) on engine() | append("log")"#;
     let mut run = folder.start_body(body, "");
     run.until_held("go", 1);
+    let earlier_bytes: usize = (0..30).map(|n| format!("{n} {}\n", n + 1).len()).sum();
+    run.until("the held item's output was read", |events| events.received("log") > earlier_bytes);
     let engine = run.engine("each[30]/sh", 1);
     run.lose(&engine);
     folder.release("go");
