@@ -283,6 +283,7 @@ impl Engine {
                 coordinator.review_patience(self.execution.has_working_command());
             }
         }
+        self.execution.placement_mut().ask_between_beats();
         self.execution.placement_mut().expire_leases();
         self.execution.placement_mut().doubt_silent_children();
         if let Some(coordinator) = &mut self.coordinator {

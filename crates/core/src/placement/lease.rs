@@ -3,12 +3,18 @@
 //! A child counts a grant from when it sent the ask, and its parent from when it received it, so the child always
 //! stops first. A grant never outlasts the parent's own lease, so a whole subtree stops within one lease.
 //! A root that can be replaced has such a lease too: it counts from when the run was last known to be the root's.
+//!
+//! What is left of the parent's lease counts from the latest time at which the ask can have been sent. Counting from its
+//! arrival would take each ask's delay from every lease below it.
 
 use crate::wire::{Body, Lease};
 use crate::{EngineId, Message, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard};
+
+/// As many as a child sends in a lease.
+const ARRIVALS_MAX: usize = super::leasing::PARENT_ASKS_A_LEASE as usize;
 
 /// The child's end.
 #[derive(Debug)]
@@ -55,10 +61,22 @@ struct Granted {
     heard: Time,
     /// When the child says that it sent that ask, and the most that it has been granted for it.
     ask: Option<(Time, Time)>,
+    /// When each of the asks before that was sent, on the child's clock, and when it was heard. The oldest is first.
+    arrivals: VecDeque<(Time, Time)>,
     /// Whether it may be granted more.
     is_open: bool,
     /// Whether an ask that only the [`Grantor`] has seen told of progress.
     has_worked: bool,
+}
+
+impl Granted {
+    /// When the latest ask had certainly been sent, on this engine's clock. An earlier one that came more quickly gives a
+    /// closer bound. Only those of the last lease count, so that a difference between the clocks can't build up.
+    fn asked_by(&self, lease: Time) -> Time {
+        let Some((latest, _)) = self.ask else { return self.heard };
+        let recent = self.arrivals.iter().filter(|(_, heard)| self.heard - *heard < lease);
+        recent.map(|&(sent, heard)| heard.saturating_add(latest - sent)).fold(self.heard, Time::min)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +96,10 @@ impl Book {
         let is_news = |it: &&mut Granted| it.is_open && it.ask.is_none_or(|(latest, _)| latest < sent);
         let Some(granted) = self.leases.get_mut(&engine).filter(is_news) else { return false };
         let is_child = self.children.remove(&(granted.heard, engine));
+        if granted.arrivals.len() == ARRIVALS_MAX {
+            granted.arrivals.pop_front();
+        }
+        granted.arrivals.extend(granted.ask.map(|(sent, _)| (sent, granted.heard)));
         (granted.heard, granted.ask) = (granted.heard.max(now), Some((sent, Time::ZERO)));
         self.children.extend(is_child.then_some((granted.heard, engine)));
         true
@@ -86,7 +108,7 @@ impl Book {
     fn grantable(&self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Time> {
         let granted = self.leases.get(&engine).filter(|it| it.is_open)?;
         let own_expiry = own_expiry.min(self.root_expiry.unwrap_or(Time::MAX));
-        Some(lease.min(own_expiry.saturating_sub(granted.heard)))
+        Some(lease.min(own_expiry.saturating_sub(granted.asked_by(lease))))
     }
 
     fn answer(&mut self, engine: EngineId, lease: Time, own_expiry: Time) -> Option<Lease> {
@@ -270,6 +292,17 @@ mod tests {
         assert_eq!(answer(&parent, at(8)), Some((at(5), at(3))));
         assert_eq!(answer(&parent, at(8)), None);
         assert_eq!(answer(&parent, at(30)), Some((at(5), LEASE)));
+    }
+
+    #[test]
+    fn a_late_ask_is_granted_all_of_the_parents_lease_but_the_quickest_recent_delay() {
+        let parent = parent();
+        // The child's clock is 100 s ahead. Its first ask takes 1 s, and the others 4 s.
+        parent.on_ask(CHILD, at(2), at(101));
+        parent.on_ask(CHILD, at(7), at(103));
+        assert_eq!(answer(&parent, at(12)), Some((at(103), at(8))));
+        parent.on_ask(CHILD, at(12), at(108));
+        assert_eq!(answer(&parent, at(17)), Some((at(108), at(5))));
     }
 
     #[test]

@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 
 /// So that three asks in a row can go unanswered.
 const ASKS_A_LEASE: u32 = 4;
+/// For an engine with children. Its renewals take time to reach the deepest, so they start out fresher.
+pub(super) const PARENT_ASKS_A_LEASE: u32 = 2 * ASKS_A_LEASE;
 
 impl Placement {
     pub fn own_expiry(&self) -> Time {
@@ -92,10 +94,19 @@ impl Placement {
             self.outbox.act(Action::LeaseUntil(granted));
         }
         self.outbox.send(self.parent, Body::Lease(Lease::Ask { sent: self.now, working: busy }));
+        self.next_extra_ask =
+            if self.children.is_empty() { Time::MAX } else { self.now + self.lease_length / PARENT_ASKS_A_LEASE };
         let kin = |id: &EngineId| [self.outbox.root.id, self.parent.id].contains(id) || self.children.contains_key(id);
         let strangers: Vec<EngineId> = self.peers.iter().copied().filter(|id| !kin(id)).collect();
         if !strangers.is_empty() {
             self.outbox.tell_root(ToRoot::WhoIsGone(strangers));
+        }
+    }
+
+    pub fn ask_between_beats(&mut self) {
+        if self.now >= self.next_extra_ask {
+            self.next_extra_ask = Time::MAX;
+            self.outbox.send(self.parent, Body::Lease(Lease::Ask { sent: self.now, working: false }));
         }
     }
 

@@ -127,6 +127,8 @@ pub(crate) struct Placement {
     lease: Option<Held>,
     /// When to ask for the lease again, and do the other chores of that rhythm.
     next_beat: Time,
+    /// An engine with children also asks for its lease halfway to the next beat.
+    next_extra_ask: Time,
     /// When it last found that its latest beat was a whole lease ago.
     lapsed_at: Option<Time>,
     /// Until when the root's last word that capacity is short holds. It says so again with each beat.
@@ -169,6 +171,7 @@ impl Placement {
             outbox,
             events: VecDeque::new(),
             next_beat: now,
+            next_extra_ask: Time::MAX,
             lapsed_at: None,
             places_wanted_until: now,
             children: Counted::default(),
@@ -209,6 +212,7 @@ impl Placement {
     pub fn poll_timeout(&self) -> Time {
         self.own_expiry()
             .min(self.next_beat)
+            .min(self.next_extra_ask)
             .min(self.next_expiry)
             .min(self.next_watch)
             .min(self.vigil.due)

@@ -113,3 +113,53 @@ fn a_reader_goes_round_a_frozen_holder_to_an_engine_that_has_the_same_data() {
         assert_eq!((run.successes("late"), run.starts("late"), run.starts("build")), (1, 1, 1));
     });
 }
+
+#[test]
+fn late_asks_at_every_level_leave_a_deep_engine_most_of_its_lease() {
+    let levels =
+        (1..8).fold(r#"exec(["work"]) on engine()"#.to_owned(), |inner, _| format!("{{ {inner} }} on engine()"));
+    let deep = story(&format!(r#"{levels} | write("data")"#)).with(|it| it.settings.lease = Duration::from_secs(10));
+    for lateness_ms in [500, 1000, 1500, 2000, 2500] {
+        deep.tell_once(|run| {
+            run.keep_running("work");
+            worker(run);
+            run.wait_ms(10_000);
+            let links = Vec::from_iter(run.events().iter().filter_map(|event| match event {
+                Event::EngineStarted { engine, parent, .. } => Some((*engine, *parent)),
+                _ => None,
+            }));
+            assert_eq!(links.len(), 8);
+            links.iter().for_each(|&(child, parent)| run.hold_messages(child, parent));
+            run.wait_ms(lateness_ms);
+            links.iter().for_each(|&(child, parent)| run.release_messages(child, parent));
+            run.wait_ms(50);
+
+            links.iter().for_each(|&(child, parent)| run.hold_messages(child, parent));
+            run.wait_ms(7000);
+            links.iter().for_each(|&(child, parent)| run.release_messages(child, parent));
+            run.wait_ms(11_000);
+            assert_eq!(run.engines_lost(), 0, "asks were {lateness_ms} ms late");
+            run.let_exit("work");
+        });
+    }
+}
+
+#[test]
+fn an_engine_with_children_has_over_five_sixths_of_its_lease_at_any_moment() {
+    let nested = story(r#"{ exec(["work"]) on engine() } on engine() | write("data")"#)
+        .with(|it| it.settings.lease = Duration::from_secs(10));
+    for moment_ms in [500, 1000, 1500, 2000, 2500] {
+        nested.tell_once(|run| {
+            run.keep_running("work");
+            worker(run);
+            run.wait_ms(10_000 + moment_ms);
+            let (root, engines) = (run.root(), run.engines());
+            engines.iter().for_each(|&engine| run.hold_messages(root, engine));
+            run.wait_ms(8500);
+            engines.iter().for_each(|&engine| run.release_messages(root, engine));
+            run.wait_ms(11_000);
+            assert_eq!(run.engines_lost(), 0, "at {moment_ms} ms");
+            run.let_exit("work");
+        });
+    }
+}
