@@ -213,8 +213,18 @@ impl Placement {
         let dormant = self.runner_to_ask_for(hand_off);
         let want =
             Want { id, parent, followers, subgraph, items, path, needs, optional, moves, nests, replaces, dormant };
-        self.outbox.tell_root(ToRoot::Want(Box::new(want)));
+        self.unsent_wants.push(want);
+        self.send_wants();
         id
+    }
+
+    /// Orphans lapse from the deepest up. One that is about to would take a replacement for its child with it.
+    pub(super) fn send_wants(&mut self) {
+        if !self.is_about_to_lapse() {
+            for want in self.unsent_wants.drain(..).filter(|want| self.wants.contains_key(&want.id)) {
+                self.outbox.tell_root(ToRoot::Want(Box::new(want)));
+            }
+        }
     }
 
     pub(super) fn unwant(&mut self, want: u64) {

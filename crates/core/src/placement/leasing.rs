@@ -10,10 +10,16 @@ use std::collections::BTreeSet;
 const ASKS_A_LEASE: u32 = 4;
 /// For an engine with children. Its renewals take time to reach the deepest, so they start out fresher.
 pub(super) const PARENT_ASKS_A_LEASE: u32 = 2 * ASKS_A_LEASE;
+/// An engine is about to lapse when it has less than this share of a lease left.
+const LAST_MOMENTS_A_LEASE: u32 = 100;
 
 impl Placement {
     pub fn own_expiry(&self) -> Time {
         self.lease.as_ref().map_or(Time::MAX, Held::expiry)
+    }
+
+    pub(super) fn is_about_to_lapse(&self) -> bool {
+        self.own_expiry().saturating_sub(self.now) < self.lease_length / LAST_MOMENTS_A_LEASE
     }
 
     pub fn expire_leases(&mut self) {
@@ -186,6 +192,7 @@ impl Placement {
                 if lease.is_some_and(|lease| lease.extend(sent, length)) {
                     self.outbox.act(Action::LeaseUntil(self.own_expiry()));
                     self.answer_all();
+                    self.send_wants();
                 }
             }
             Lease::Dismiss { is_place_wanted } => self.on_dismissed(is_place_wanted),

@@ -142,6 +142,8 @@ pub(crate) struct Placement {
     records: BTreeMap<stragglers::Kind, stragglers::Record>,
     vigil: silence::Vigil,
     wants: BTreeMap<u64, Purpose>,
+    /// Those that wait for this engine's lease to be renewed.
+    unsent_wants: Vec<offshoot_fleet::Want>,
     hand_offs: Counted<SlotMap<HandOffId, HandOff>>,
     attempts: BTreeMap<u64, HandOffId>,
     /// Each guest's owner and attempt, and the other way round.
@@ -181,6 +183,7 @@ impl Placement {
             records: BTreeMap::new(),
             vigil: silence::Vigil::default(),
             wants: BTreeMap::new(),
+            unsent_wants: Vec::new(),
             hand_offs: Counted::default(),
             attempts: BTreeMap::new(),
             guests: SlotMap::default(),
