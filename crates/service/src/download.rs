@@ -5,7 +5,7 @@
 
 use crate::archive::{self, SPARING_COMMENT, WAY_COMMENT, about};
 use bytes::Bytes;
-use offshoot_filetree::{Folders, check_relative, real_place, remove_tree, saved_folder_mode};
+use offshoot_filetree::{Folders, check_relative, if_settable, real_place, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind, FileTime};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -179,24 +179,55 @@ impl Delivery {
             let lock = fs::File::create(private.join(LOCK))?;
             // Without locks on this disk, no other download can take it for abandoned either.
             _ = lock.lock();
-            let unpacked = if entry.header().entry_type().is_hard_link() {
-                fs::hard_link(self.first_name(&entry.link_name_bytes().unwrap_or_default())?, &staged).map(|()| None)
+            let file = if entry.header().entry_type().is_hard_link() {
+                let first = self.first_name(&entry.link_name_bytes().unwrap_or_default())?;
+                link_or_copy(&first, &staged, path, entry.header().mode()? & ACCESS_BITS, !comment.is_empty())?
+            } else if let tar::Unpacked::File(file) = entry.unpack(&staged)? {
+                Some(file)
             } else {
-                entry.unpack(&staged).map(Some)
-            }?;
+                None
+            };
             if comment == SPARING_COMMENT {
                 check_only_grows(path, &staged)?;
             }
             _ = archive::time_of(entry.header()).map(|time| offshoot_os::set_modified(&staged, time));
-            give_mode(&staged, path, !comment.is_empty())?;
-            if let Some(tar::Unpacked::File(file)) = unpacked {
-                file.sync_all()?;
+            // An old file's rights must not reach a hard link's other names.
+            if file.is_some() || !is_plain_file(path) {
+                give_mode(&staged, path, !comment.is_empty())?;
             }
+            file.map_or(Ok(()), |file| file.sync_all())?;
             fs::rename(&staged, path)
         });
         self.links.extend(link_at(path).filter(|_| placed.is_ok()));
         placed.and(remove_tree(&private))
     }
+}
+
+fn is_plain_file(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| found.is_file())
+}
+
+/// Makes `staged` another name of `first`. It makes a copy instead, and gives that, if the file system refuses, or if a link
+/// would open `path` to someone who can't use the file that is there.
+fn link_or_copy(first: &Path, staged: &Path, path: &Path, mode: u32, is_output: bool) -> io::Result<Option<fs::File>> {
+    if !is_plain_file(first) {
+        return fs::hard_link(first, staged).map(|()| None);
+    }
+    let create = |new: &Path| {
+        let file = fs::File::create_new(new)?;
+        if_settable(offshoot_os::set_file_mode(new, mode)).map(|()| file)
+    };
+    let keeps_rights = || {
+        // An empty file shows which rights a copy would get.
+        let probe = staged.with_file_name("probe");
+        create(&probe)?;
+        give_mode(&probe, path, is_output).and_then(|()| offshoot_os::is_no_more_open(first, &probe))
+    };
+    if (!is_plain_file(path) || keeps_rights()?) && fs::hard_link(first, staged).is_ok() {
+        return Ok(None);
+    }
+    let mut copy = create(staged)?;
+    io::copy(&mut fs::File::open(first)?, &mut copy).map(|_| Some(copy))
 }
 
 fn in_real_folder(path: &Path) -> io::Result<PathBuf> {

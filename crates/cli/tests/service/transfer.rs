@@ -186,3 +186,32 @@ fn one_more_upload_mends_every_damaged_part() {
     assert_contains(upload(2).1, "damaged");
     upload(0);
 }
+
+#[cfg(target_os = "linux")]
+const COPY_TREE: &str = r#"treatment main() { read_files("in/**") | write_files("out") }"#;
+
+#[test]
+#[cfg(target_os = "linux")]
+fn downloaded_hard_links_keep_the_rights_of_each_file_that_they_replace() {
+    let service = Service::new(&[]);
+    service.write("p.flow", COPY_TREE);
+    service.shell("mkdir in out; echo new > in/a; chmod 644 in/a; ln in/a in/b; ln in/a in/c");
+    service.shell("cd out; touch a b c; chmod 600 a b c; setfacl -m g:1001:r a c; setfacl -m g:1002:r b");
+    let before = service.shell("getfacl out/*");
+    service.command(&["submit", "p.flow", "--upload", "in", "--download", "."], 0);
+    assert_eq!(service.shell("getfacl out/*"), before);
+    assert_eq!(service.shell("cat out/*; stat -c %h out/*"), "new\nnew\nnew\n2\n1\n2\n");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs root"]
+fn a_downloaded_hard_link_is_a_copy_on_another_volume() {
+    let service = Service::new(&[]);
+    service.write("p.flow", COPY_TREE);
+    service.shell("mkdir -p in/sub out/sub; echo 1 > in/a; ln in/a in/sub/b; echo 2 > in/z");
+    let submit =
+        format!(r#""{}" submit p.flow --service {} --upload in --download ."#, crate::places::binary(), service.url);
+    let script = format!("unshare -m sh -ec 'mount -t tmpfs volume out/sub; {submit}; cat out/a out/sub/b out/z'");
+    assert_eq!(service.shell(&script), "1\n1\n2\n");
+}
