@@ -4,6 +4,7 @@
 //! follows names one entry of that folder and follows no link. Devices and extended attributes are left out, so an archive
 //! can't forge overlayfs's own marks.
 
+use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse};
 use rustix::fs::{self, AtFlags, FileType, Gid, Mode, OFlags, ResolveFlags, Timespec, Timestamps, Uid, XattrFlags};
 use rustix::io::Errno;
 use std::cell::Cell;
@@ -34,7 +35,8 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
     // A file system that refuses this has none of the marks that it vouches for.
     _ = mark(&layer.root, EXACT_ATTRIBUTE);
     let room = Cell::new(HEADER_BYTES_MAX);
-    let mut archive = tar::Archive::new(Rationed { reader: BufReader::with_capacity(128 << 10, archive), room: &room });
+    let reader = OneLineAttributes::new(BufReader::with_capacity(128 << 10, archive));
+    let mut archive = tar::Archive::new(Rationed { reader, room: &room });
     for entry in archive.entries()? {
         let mut entry = entry?;
         room.set(u64::MAX);
@@ -137,15 +139,7 @@ impl Layer {
                 });
             }
             EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-                if entry
-                    .pax_extensions()?
-                    .into_iter()
-                    .flatten()
-                    .flatten()
-                    .any(|it| it.key_bytes().starts_with(b"GNU.sparse."))
-                {
-                    return Err(io::Error::other("sparse files in the pax format aren't supported"));
-                }
+                refuse_pax_sparse(entry)?;
                 let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
                 if io::copy(entry, &mut File::from(fs::openat(parent, name, flags, Mode::RUSR)?))? < entry.size() {
                     return Err(io::ErrorKind::UnexpectedEof.into());
@@ -268,4 +262,16 @@ fn clear_mark(folder: &File, attribute: &str) -> io::Result<()> {
 
 fn unmarked(error: Errno) -> io::Error {
     io::Error::new(error.kind(), format!("the store's file system can't mark it for overlayfs: {error}"))
+}
+
+#[test]
+fn an_attribute_with_a_line_end_hides_no_name() {
+    let (mut archive, mut header) = (tar::Builder::new(Vec::new()), Header::new_ustar());
+    archive.append_pax_extensions([("SCHILY.xattr.user.note", &b"checked\n"[..]), ("path", b"whole")]).unwrap();
+    header.set_mode(0o644);
+    header.set_size(0);
+    archive.append_data(&mut header, "cut", io::empty()).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    unpack(&archive.into_inner().unwrap()[..], folder.path()).unwrap();
+    assert!(folder.path().join("whole").exists());
 }

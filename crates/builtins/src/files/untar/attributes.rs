@@ -2,6 +2,7 @@
 
 use super::damaged;
 use bytes::Bytes;
+use offshoot_filetree::take_attribute;
 use offshoot_graph::FileTime;
 use offshoot_os::{bits_denied_by_acl, bits_denied_by_acl_text, bits_denied_by_nfs4_acl, bits_denied_by_nfs4_acl_text};
 use offshoot_treatment::Fault;
@@ -81,13 +82,4 @@ fn time(text: &[u8]) -> Option<FileTime> {
     let (seconds, fraction) = text.split_once('.').unwrap_or((text, ""));
     let nanos: i64 = format!("{fraction:0<9.9}").parse().ok()?;
     Some(time_of_seconds(seconds.parse().ok()?).saturating_add(if text.starts_with('-') { -nanos } else { nanos }))
-}
-
-/// Takes `LENGTH KEY=VALUE\n`, whose length counts all of it. The library cuts at every line end, even in a value.
-fn take_attribute<'a>(content: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
-    let space = memchr::memchr(b' ', content)?;
-    let length = str::from_utf8(&content[..space]).ok()?.parse().ok()?;
-    let pair = content.split_off(..length)?.get(space + 1..)?.strip_suffix(b"\n")?;
-    let equals = memchr::memchr(b'=', pair)?;
-    Some((&pair[..equals], &pair[equals + 1..]))
 }
