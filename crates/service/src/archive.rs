@@ -3,6 +3,7 @@
 
 use crate::splitting::{self, Part};
 use bytes::Bytes;
+use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse};
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
 use offshoot_storage::{BackedUpOutputs, Content};
@@ -407,16 +408,19 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
     // Only the descriptor that has written a file is sure to hear that a write has failed.
     let (mut unsynced, mut count, mut dangling) = (Vec::<fs::File>::new(), 0, Vec::new());
     let sync = |files: &mut Vec<fs::File>| files.drain(..).try_for_each(|file| file.sync_all());
-    read(parts, |archive| {
+    let has_more = read(parts, |archive| {
         // Only the service's user can enter a run's folder, so a setuid file gives nobody a new right.
         archive.set_preserve_permissions(true);
         let mut folders = Vec::new();
         for entry in archive.entries()? {
-            match entry? {
+            let mut entry = entry?;
+            let name = entry.path()?.into_owned();
+            check_entry(&mut entry, &name).map_err(about(&name))?;
+            match entry {
                 entry if entry.header().entry_type().is_dir() => folders.push(entry),
                 mut entry => {
                     if entry.header().entry_type().is_symlink() && comment_of(&mut entry)? == DANGLING_COMMENT {
-                        dangling.push(plain(&entry.path()?));
+                        dangling.push(plain(&name));
                     }
                     unsynced.extend(unpack_entry(entry, folder)?);
                 }
@@ -430,11 +434,27 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         folders.sort_by(|a, b| b.path_bytes().cmp(&a.path_bytes()));
         folders.into_iter().try_for_each(|entry| unpack_entry(entry, folder).map(drop))
     })?;
+    if has_more {
+        return Err(io::Error::other("something follows the end of the archive"));
+    }
     match disk.filter(|_| count > SYNCS_MAX) {
         Some(disk) => disk.sync()?,
         None => sync(&mut unsynced).and_then(|()| sync_folders(folder))?,
     }
     Ok(dangling)
+}
+
+/// Fails for what wouldn't arrive as it was packed.
+fn check_entry(entry: &mut tar::Entry<impl Read>, name: &Path) -> io::Result<()> {
+    use tar::EntryType::{Continuous, Directory, GNUSparse, Link, Regular, Symlink, XGlobalHeader};
+    if name.components().any(|part| part == Component::ParentDir) {
+        return Err(io::Error::other("a name in an upload can't have `..`"));
+    }
+    match entry.header().entry_type() {
+        Regular | Continuous | GNUSparse => refuse_pax_sparse(entry),
+        Directory | Link | Symlink | XGlobalHeader => Ok(()),
+        _ => Err(io::Error::other("it isn't a file, a folder or a link")),
+    }
 }
 
 fn dangles(link: &Path) -> bool {
@@ -449,7 +469,7 @@ pub(crate) fn plain(name: &Path) -> PathBuf {
 fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<Option<fs::File>> {
     let (name, kind) = (entry.path()?.into_owned(), entry.header().entry_type());
     let path = folder.join(plain(&name));
-    if path == folder || name.components().any(|part| part == Component::ParentDir) {
+    if path == folder {
         return Ok(None);
     }
     if kind.is_hard_link() {
@@ -474,19 +494,22 @@ pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
     header.mtime().ok()?.cast_signed().checked_mul(1_000_000_000)
 }
 
-/// Fails unless the archive is whole.
+/// Fails unless the archive is whole. Says whether anything but zeros follows it.
 pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
     parts: I,
-    take: impl FnOnce(&mut tar::Archive<Joined<I>>) -> io::Result<()>,
-) -> io::Result<()> {
-    let mut archive = tar::Archive::new(Joined { parts, current: Bytes::new(), may_end: false });
+    take: impl FnOnce(&mut tar::Archive<OneLineAttributes<Joined<I>>>) -> io::Result<()>,
+) -> io::Result<bool> {
+    let mut archive =
+        tar::Archive::new(OneLineAttributes::new(Joined { parts, current: Bytes::new(), may_end: false }));
     take(&mut archive).map_err(|error| {
         // The library's own message leaves out the cause.
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         io::Error::new(error.kind(), causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
     })?;
     // An error may follow what looks like the end.
-    io::copy(&mut Joined { may_end: true, ..archive.into_inner() }, &mut io::sink()).map(drop)
+    let Joined { parts, current, .. } = archive.into_inner().into_inner();
+    let mut rest = std::iter::once(Ok(current)).chain(parts);
+    rest.try_fold(false, |has_more, part| Ok(part?.iter().any(|&byte| byte != 0) || has_more))
 }
 
 fn sync_folders(folder: &Path) -> io::Result<()> {

@@ -215,3 +215,34 @@ fn a_downloaded_hard_link_is_a_copy_on_another_volume() {
     let script = format!("unshare -m sh -ec 'mount -t tmpfs volume out/sub; {submit}; cat out/a out/sub/b out/z'");
     assert_eq!(service.shell(&script), "1\n1\n2\n");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_archive_arrives_as_it_was_packed_or_is_refused() {
+    let service = Service::new(&[]);
+    service.shell(
+        "mkdir sub; mkfifo pipe; echo y > plain; for n in $(seq 40); do truncate -s +64K holes; echo x >> holes; done",
+    );
+    let run = |script: &str, status| {
+        service.shell(&format!("({script}) > a.tar"));
+        let part = service.request(Method::POST, "/v1/uploads").body(fs::read(service.path("a.tar")).unwrap());
+        let files = json!({ "p.flow": r#"treatment main() { read_files("*") | write_files("out") }"# });
+        let submission = json!({ "program": "p.flow", "files": files, "upload": [answer(part, 200)["id"]] });
+        let run = answer(service.request(Method::POST, "/v1/runs").json(&submission), 201);
+        service.expect(run["id"].as_str().unwrap(), status)
+    };
+    for (script, why) in [
+        ("tar -c --sparse --format=pax holes", "sparse files in the pax format"),
+        ("tar -c plain; tar -c sub", "follows the end"),
+        ("cd sub; tar -cP ../plain", "`../plain`"),
+        ("tar -c pipe", "`pipe`"),
+    ] {
+        assert_contains(&run(script, "invalid")["message"], why);
+    }
+    let long = "n".repeat(120);
+    let with_line_end = format!("cp plain {long}; tar -c --format=pax --pax-option='comment:=one\n\ntwo' {long}");
+    for (script, name) in [("tar -c --sparse holes plain", "holes"), (&with_line_end, &long)] {
+        let saved = service.run_path(run(script, "succeeded")["id"].as_str().unwrap(), "work/out").join(name);
+        assert!(fs::read(saved).unwrap() == fs::read(service.path(name)).unwrap());
+    }
+}
