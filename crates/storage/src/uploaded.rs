@@ -34,8 +34,17 @@ impl Checked {
 
 /// Its name in the upload, if it is from there.
 pub fn name_of<'a>(root: &Root, path: &'a Path, metadata: &Metadata) -> Option<&'a Path> {
-    let name = path.strip_prefix(root.uploaded.get()?).or(path.strip_prefix(root.base())).ok();
-    name.filter(|_| file_identity(metadata).modified_ns < root.created_ns)
+    name_in_folder(root, path).filter(|_| file_identity(metadata).modified_ns < root.created_ns)
+}
+
+/// The same for a link. The submitter's clock may be ahead, but unlike a new link, an uploaded one has a time in whole seconds.
+fn name_of_link<'a>(root: &Root, path: &'a Path, link: &Metadata) -> Option<&'a Path> {
+    let is_whole = file_identity(link).modified_ns % 1_000_000_000 == 0;
+    if is_whole { name_in_folder(root, path) } else { name_of(root, path, link) }
+}
+
+fn name_in_folder<'a>(root: &Root, path: &'a Path) -> Option<&'a Path> {
+    path.strip_prefix(root.uploaded.get()?).or(path.strip_prefix(root.base())).ok()
 }
 
 /// Fails unless an uploaded file holds what it did when the run first opened it. Gives its checksum.
@@ -62,7 +71,8 @@ pub fn check_links(root: &Root, path: &Path) -> Result<()> {
     for part in path.ancestors().take_while(|part| root.uploaded.get().is_some() && is_absent(part)) {
         let part = part.components().as_path();
         let link = part.symlink_metadata().ok().filter(|it| it.is_symlink() && !root.footprint.has_written(part));
-        if let Some(name) = link.and_then(|link| name_of(root, part, &link)).filter(|_| !has_always_dangled(root, part))
+        if let Some(name) =
+            link.and_then(|link| name_of_link(root, part, &link)).filter(|_| !has_always_dangled(root, part))
         {
             return Err(Fault::Trouble(format!(
                 "the uploaded link `{}` leads nowhere at the service. Make it relative and --upload what it leads to \

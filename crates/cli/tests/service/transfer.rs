@@ -246,3 +246,12 @@ fn an_archive_arrives_as_it_was_packed_or_is_refused() {
         assert!(fs::read(saved).unwrap() == fs::read(service.path(name)).unwrap());
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_uploaded_link_that_leads_nowhere_fails_the_run_though_its_time_is_ahead() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { read_files("in/way/*", optional: true) | write_files("out") }"#);
+    service.shell("mkdir in far; touch far/a; ln -s ../far in/way; touch -hd tomorrow in/way");
+    assert_contains(service.command(&["submit", "p.flow", "--upload", "in", "--wait"], 1).1, "`in/way` leads nowhere");
+}
