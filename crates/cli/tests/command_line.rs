@@ -154,3 +154,23 @@ fn formatting_changes_a_file_only_when_asked() {
     assert_eq!((folder.read("copy.flow"), folder.names(".")), (COPY.into(), vec!["copy.flow".into()]));
     folder.offshoot("fmt --check copy.flow", 0);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn formatting_keeps_a_files_acl() {
+    let folder = Folder::new();
+    folder.write("copy.flow", &COPY.replace("    ", " "));
+    let acl_after = |script: &str| {
+        let mut shell = Command::new("sh");
+        let output = shell
+            .args(["-ec", &format!("{script}; getfacl \"$0\"")])
+            .arg(folder.0.path().join("copy.flow"))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let before = acl_after(r#"chmod 600 "$0"; setfacl -m u:1234:rw "$0""#);
+    folder.offshoot("fmt copy.flow", 0);
+    assert_eq!((folder.read("copy.flow"), acl_after(":")), (COPY.into(), before));
+}

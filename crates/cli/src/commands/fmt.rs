@@ -41,7 +41,8 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     let path = fs::canonicalize(path)?;
     let mut fresh = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
     fresh.write_all(text.as_bytes())?;
-    fresh.as_file().set_permissions(fs::metadata(&path)?.permissions())?;
+    let old = fs::metadata(&path)?;
+    offshoot_os::pass_access_on(&path, &old, fresh.path(), offshoot_os::file_mode(&old))?;
     fresh.as_file().sync_data()?;
     Ok(fresh.persist(&path).map(drop)?)
 }
