@@ -268,3 +268,15 @@ fn a_run_that_is_killed_at_a_mirror_gives_up_its_turn() {
     assert_eq!(waiter.succeeds().text(), format!("{LISTED}2\nlibrary\n"));
     assert!(is_free() && mirrors(&folder) == "2\n");
 }
+
+#[test]
+fn a_fetch_that_fails_twice_is_tried_again() {
+    for flags in ["--no-cache", "--scratch scratch --cache cache"] {
+        let folder = repositories();
+        let git = with_git(folder.root(), "unset -f git; command -v git");
+        let refusal = r#"case "$*" in *" fetch "*) [ "$(tally fetches)" -gt 2 ] || exit 128;; esac"#;
+        folder.write("busy-git", format!("#!/bin/sh\n{refusal}\nexec {} \"$@\"\n", git.trim()));
+        with_git(folder.root(), "mkdir -p bin; install busy-git bin/git");
+        assert_eq!(folder.run(PROGRAM, &format!("url=app.git {flags}")).text(), format!("{LISTED}2\nlibrary\n"));
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
 
-use super::remote::{Remote, is_commit_id};
+use super::remote::{Remote, is_commit_id, with_retries};
 use super::{fetch, lfs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
@@ -51,7 +51,7 @@ pub struct Mirror<'a> {
     pub scratch: &'a Path,
 }
 
-/// Makes `tree`, in which each submodule is an empty folder. If the kept mirror fails, a new one is tried.
+/// Makes `tree`, in which each submodule is an empty folder. If the kept mirror fails, new ones are tried.
 pub fn check_out(
     store: &offshoot_blobs::Store,
     remote: &Remote,
@@ -67,10 +67,12 @@ pub fn check_out(
         let folder = tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?;
         Mirror { remote, folder: folder.path(), scratch }.check_out(commit, tree)
     };
-    let Some(folder) = store.take_mirror(key) else { return afresh().or_else(|_| afresh()) };
-    let first = Mirror { remote, folder: &folder, scratch }.check_out(commit, tree);
-    let has_failed = first.is_err();
-    let last = first.or_else(|_| afresh());
+    let Some(folder) = store.take_mirror(key) else { return with_retries(afresh) };
+    let mut has_failed = false;
+    let last = with_retries(|| match has_failed {
+        false => Mirror { remote, folder: &folder, scratch }.check_out(commit, tree).inspect_err(|_| has_failed = true),
+        true => afresh(),
+    });
     match has_failed && last.is_ok() {
         true => _ = remove_tree(&folder),
         false => store.keep_mirror(&folder, key, bytes_in(&folder)),

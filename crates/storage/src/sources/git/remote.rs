@@ -83,6 +83,11 @@ pub fn is_commit_id(text: &str) -> bool {
     matches!(text.len(), 40 | 64) && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
+/// The pauses let a busy server recover.
+pub fn with_retries<T>(ask: impl FnMut() -> Result<T>) -> Result<T> {
+    ask.retry(ExponentialBuilder::new().with_max_times(RETRIES)).sleep(std::thread::sleep).call()
+}
+
 impl Remote {
     pub fn named(root: &Root, address: &str, login: Option<Login>) -> Result<Self> {
         let remote = match address.trim() {
@@ -158,8 +163,7 @@ impl Remote {
         let names = names.map(|name| [format!("{name}^{{}}"), name]).concat();
         let is_name = !revision.contains(|it: char| it.is_control() || " ~^:?*[\\".contains(it));
         let list = || self.run(self.git(scratch).args(["ls-remote", "--", &self.url]).args(&names));
-        let retries = ExponentialBuilder::new().with_max_times(RETRIES);
-        let listed = if is_name { list.retry(retries).sleep(std::thread::sleep).call()? } else { Vec::new() };
+        let listed = if is_name { with_retries(list)? } else { Vec::new() };
         let listed = String::from_utf8_lossy(&listed);
         let refs = || listed.lines().filter_map(|line| line.split_once('\t')).filter(|(id, _)| is_commit_id(id));
         let commit_of = |pair: &[String]| pair.iter().find_map(|name| refs().find(|(_, found)| found == name));
