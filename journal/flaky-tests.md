@@ -86,4 +86,20 @@ It showed [sh-wait-loses-ended-job](bugs/sh-wait-loses-ended-job.md), whose scri
 ## `a_full_slow_link_and_busy_cores_lose_no_engine`
 
 It failed once beside six other fault tests, on a busy host: see [deep-engine-loses-short-lease](bugs/deep-engine-loses-short-lease.md).
-It now runs alone, and the other tests of the network two at a time. Their leases, loads and assertions are unchanged.
+Running it alone made it weaker, so it has its neighbours again. Deep leases now have a wider margin.
+
+## Stalled threads
+
+A preloaded library made threads sleep for up to 150 ms after one system call in 10 or 40, for at most a quarter of their time. That
+costs no CPU, and shows rare races within a few turns. The counts are with such stalls, unless they say otherwise.
+
+| Test | Failed | Cause, and change |
+|---|---|---|
+| `runs_wait_while_the_disk_is_full…` | 25 of 60, and once in CI | It filled the disk while the service's probe held 512 KiB, so there was room again when the root died. It now fills until the service finds the disk full: 0 of 60. The first guess, that it only awaited the wrong notice, was wrong. |
+| `reuse-notes-memory` | 4 of 30, with no stalls | Its control often ended before the second sample of its memory. A `finally` now reads the root's peak. |
+| The cases with a bucket | Only when forced | SeaweedFS could draw the port of PostgreSQL or a service. It now draws below those. |
+| `a_full_relay_still_carries…` | 2 of 432 | [first-grant-waits-at-full-relay](bugs/first-grant-waits-at-full-relay.md). |
+| Two of `faults::restarting` | 9 of 151 | [overfull-quota-starves-sink](bugs/overfull-quota-starves-sink.md): now 0 of 488. |
+| `a_death_in_a_late_item…` | 1 of 8 | It killed the engine before the earlier output had arrived. It now waits for that: 0 of 248. |
+| `a_root_that_stands_still_as_it_starts…` | 3 of 4, with stalls of 1 s | It killed the service before that had noted the root's id. It now reads the id first, as does `runs_that_a_lost_heir…`. |
+| The page's "an attempt that printed nothing…" | 1 of 14 | It pressed Cancel on the view that it had left, which is [page-drops-early-cancel](bugs/page-drops-early-cancel.md). It now waits for the new view. |
