@@ -22,7 +22,8 @@ fn family(notes: &Notes) -> [u32; 4] {
 }
 
 fn runs(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+    std::fs::read_to_string(format!("/proc/{pid}/stat"))
+        .is_ok_and(|stat| !stat.contains(") Z ") && !stat.contains(") X "))
 }
 
 fn all_end(pids: &[u32]) {
@@ -31,6 +32,15 @@ fn all_end(pids: &[u32]) {
 
 fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Its other threads run on until one has taken the signal.
+fn pause(pid: u32) {
+    signal(pid, Signal::STOP);
+    wait_until("all its threads stand still", || {
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        threads.flat_map(|it| std::fs::read_to_string(it.path().join("stat"))).all(|stat| stat.contains(") T "))
+    });
 }
 
 fn waiting_family(bench: &Bench, id: u64, notes: &Notes) -> [u32; 4] {
@@ -161,7 +171,7 @@ fn an_engine_killed_with_its_group_leaves_nothing_and_ends_no_input() {
 fn a_frozen_engine_loses_its_commands_and_learns_so_when_it_wakes() {
     let (_dir, notes) = notes();
     let (engine, pids) = Engine::start(&notes);
-    signal(engine.0.id(), Signal::STOP);
+    pause(engine.0.id());
     all_end(&pids);
     signal(engine.0.id(), Signal::CONT);
     assert_eq!(notes.read("outcome"), "Lost");
@@ -182,7 +192,7 @@ fn the_kernel_kills_a_commands_group_when_neither_engine_nor_guard_can() {
     let (_dir, notes) = notes();
     let (engine, [leader, job, orphan, daemon]) = Engine::start(&notes);
     signal(daemon, Signal::KILL);
-    signal(engine.0.id(), Signal::STOP);
+    pause(engine.0.id());
     kill_sweeper(&notes);
     signal(notes.pid("guard"), Signal::KILL);
     all_end(&[leader, job, orphan]);
@@ -194,7 +204,7 @@ fn what_a_dead_engine_and_guard_left_is_cleared_and_a_living_engines_is_not() {
     let (engine, [.., daemon]) = Engine::start(&notes);
     let folder = std::path::PathBuf::from(notes.read("folder"));
     let scratch = folder.ancestors().nth(3).unwrap();
-    signal(engine.0.id(), Signal::STOP);
+    pause(engine.0.id());
     kill_sweeper(&notes);
     signal(notes.pid("guard"), Signal::KILL);
     offshoot_commands::clear_abandoned(scratch);

@@ -107,7 +107,7 @@ fn unwatched(when: &str, script: &str, status: &str) -> Ended {
     let mut run = folder.start_body(&format!("{call}.files | each(it => it.data) | stdout()"), "--lease 10m");
     run.until_held("start", 1);
     let both = [run.pid(), guard_of(run.pid()).unwrap()];
-    both.iter().for_each(|&pid| folder.signal(pid, Signal::STOP));
+    both.iter().for_each(|&pid| folder.pause(pid));
     folder.release("start");
     run.until_held("done", 1);
     both.iter().for_each(|&pid| folder.signal(pid, Signal::CONT));

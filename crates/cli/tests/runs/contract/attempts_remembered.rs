@@ -212,7 +212,7 @@ fn a_cache_that_stops_answering_after_the_lookup_does_not_hold_the_run() {
     let mut run =
         start(&folder, r#"sh('''hold it''', cache: true) | write("out")"#, "--cache mount/cache --timeout 60s");
     run.until_held("it", 1);
-    folder.signal(disk.id(), processes::Signal::STOP);
+    folder.pause(disk.id());
     folder.release("it");
     run.until("the run had ended", |events| !events.of("run_finished").is_empty());
     folder.signal(disk.id(), processes::Signal::CONT);

@@ -37,7 +37,8 @@ fn it_waits_no_longer_than_a_lease_for_a_frozen_engine_and_outlasts_two_failures
     let body = "range(2) | each(n => sh('''hold never''') on engine(), width: 2)";
     let mut run = folder.start(&cleaning(body), "--lease 2s --attempts 1");
     run.until_held("never", 2);
-    let engines = run.events().started();
+    let engines =
+        run.wait_for("both engines were reported", |events| Some(events.started()).filter(|it| it.len() >= 2));
     engines.iter().map(|engine| engine.pid).chain([run.pid()]).for_each(|pid| folder.signal(pid, Signal::STOP));
     std::thread::sleep(std::time::Duration::from_secs(3));
     folder.signal(run.pid(), Signal::CONT);

@@ -25,7 +25,9 @@ fn last(calls: &[String], call: &str, detail: &str) -> usize {
 #[ignore = "needs strace"]
 fn the_journal_is_synced_before_staged_data_is_removed() {
     let calls = calls_of(r#""word" | bytes() | stdout()"#);
-    let removed = calls.iter().position(|line| line.contains("unlink") && line.contains("state/data")).unwrap();
+    // A seal holds no data, and is replaced while other threads write to the journal.
+    let is_staged = |line: &str| line.contains("state/data") && !line.contains("state/data/seal-");
+    let removed = calls.iter().position(|line| line.contains("unlink") && is_staged(line)).unwrap();
     let before = &calls[..removed];
     assert!(last(before, "write", "state/journal>") < last(before, "sync(", "state/journal>"), "{calls:#?}");
 }

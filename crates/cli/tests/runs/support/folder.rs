@@ -230,6 +230,16 @@ impl Folder {
         assert!(self.try_signal(pid, signal), "process {pid} ended before the fault");
     }
 
+    /// Sends SIGSTOP, and waits for it to take effect.
+    #[track_caller]
+    pub fn pause(&self, pid: u32) {
+        self.signal(pid, Signal::STOP);
+        super::wait_until("all its threads stood still", || {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            threads.flat_map(|it| fs::read_to_string(it.path().join("stat"))).all(|stat| stat.contains(") T "))
+        });
+    }
+
     #[track_caller]
     pub fn kill(&self, pid: u32) {
         self.signal(pid, Signal::KILL);

@@ -173,7 +173,9 @@ fn git_and_its_children_end_with_the_root() {
     let silent = format!("echo $$ > {0:?}.new; mv {0:?}.new {0:?}; exec sleep 600 #", folder.path("ssh"));
     let mut run = command.env("GIT_SSH_COMMAND", silent).env("GIT_SSH_VARIANT", "ssh").spawn().unwrap();
     wait_until("git waits for its server", || folder.path("ssh").exists());
-    assert!(folder.processes().contains(&folder.text("ssh").trim().parse().unwrap()));
+    let ssh = folder.text("ssh").trim().parse().unwrap();
+    // A process shows no environment during its `exec`.
+    wait_until("ssh is among its processes", || folder.processes().contains(&ssh));
     run.kill().and_then(|()| run.wait()).unwrap();
     wait_until("its processes have gone", || folder.processes().is_empty());
 }
