@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: An uploaded tree has a link to one of its own files by an absolute path, and the service is on the same machine. The user edits the tree while the run is queued. The run reads the edit through the link and the upload for the rest, with exit 0.
 
 - **Found by** an independent tester of the clients and connectors.
 - **How it showed.** An uploaded tree has a link to one of its own files by an absolute path, and the service is on the same machine. The user edits the tree while the run is queued. The run reads the edit through the link and the upload for the rest, with exit 0.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A `live` command has saved a file, and is cancelled. After `resume --again` it gives that file again with the same bytes, as `ffmpeg` does its `init.mp4`, and numbers the rest on. The run fails for good.
 
 - **Found by** a model.
 - **How it showed.** A `live` command has saved a file, and is cancelled. After `resume --again` it gives that file again

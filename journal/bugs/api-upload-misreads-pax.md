@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: An archive from GNU tar with a global pax header is sent to `POST /v1/uploads`. The run finds a folder `tmp` that was never packed, and succeeds.
 
 - **Found by** an independent tester of the fixes to uploads, downloads and layers.
 - **How it showed.** An archive from GNU tar with a global pax header is sent to `POST /v1/uploads`. The run finds a folder

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A full archive from `tar --listed-incremental` is sent to `POST /v1/uploads`. The run is invalid, with a message that its folder is no folder.
 
 - **Found by** an independent tester of the fixes to uploads, downloads and layers.
 - **How it showed.** A full archive from `tar --listed-incremental` is sent to `POST /v1/uploads`. The run is invalid, with a

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: On ext4, the visible file can end in zeros until `resume` (crates/storage/src/sinks/append.rs:278). Seen twice with `load/durability`.
 
 - **Found by** a model.
 - **How it showed.** On ext4, the visible file can end in zeros until `resume` (crates/storage/src/sinks/append.rs:278). Seen

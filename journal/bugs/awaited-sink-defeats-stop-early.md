@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A search with `stop_early` saves its first hit. Once a step waits for that `write`, the search no longer stops: it runs the commands of all its items, and the failure of one that nobody needs fails the run. An endless search never ends.
 
 - **Found by** a model.
 - **How it showed.** A search with `stop_early` saves its first hit. Once a step waits for that `write`, the search no longer

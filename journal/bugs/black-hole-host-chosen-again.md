@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: One host's path from the root drops large packets, as with a wrong MTU. Its engine arrives, gets no data and is replaced, but each replacement goes to that same host. The run gets nowhere, beside a healthy and idle host.
 
 - **Found by** a model.
 - **How it showed.** One host's path from the root drops large packets, as with a wrong MTU. Its engine arrives, gets no data

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: If a service keeps its state in a bucket, `submit --download` fills the holes of a sparse output, so a disk image of 4 KiB takes 100 MiB. With local state they stay holes.
 
 - **Found by** a model, testing the clients.
 - **How it showed.** If a service keeps its state in a bucket, `submit --download` fills the holes of a sparse output, so a disk

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A signed URL stays in a finished run's state if it was built from parts or read from data. A service's stored submission keeps any.
 
 - **Found by** a model, reading a fix.
 - **How it showed.** A signed URL stays in a finished run's state if it was built from parts or read from data. A service's

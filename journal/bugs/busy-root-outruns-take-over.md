@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run over.
 
 - **Found by** a model.
 - **How it showed.** A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run

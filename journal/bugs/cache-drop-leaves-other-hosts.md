@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: After `cache drop`, other hosts keep their copies of the dropped content until their own limits
 
 **Found by** a model, fixing `cache-drop-leaves-content`.
 

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A Makefile installs into `$HOME` or `$TMPDIR`, with stamps in one of its `cache_folders`, and the script packs what was installed. The next run packs only what has changed, with exit 0. With a prefix in the working folder it is right.
 
 - **Found by** a model, testing `cache_folders`.
 - **How it showed.** A Makefile installs into `$HOME` or `$TMPDIR`, with stamps in one of its `cache_folders`, and the script

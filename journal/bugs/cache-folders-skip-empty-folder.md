@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A Makefile makes an empty folder or a named pipe outside its `cache_folders`, and notes that with a stamp inside them. The next run gets the stamp without the folder, and packs an archive that lacks it, with exit 0.
 
 - **Found by** a model, testing the fix of `cache-folders-skip-relink`.
 - **How it showed.** A Makefile makes an empty folder or a named pipe outside its `cache_folders`, and notes that with a stamp

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In a mixed fleet, a cached command with no `os` or `arch` is looked up as for the last engine seen (docs/cache.md). After the hosts are replaced by another kind, it still gets the old ones' result.
 
 - **Found by** a model.
 - **How it showed.** In a mixed fleet, a cached command with no `os` or `arch` is looked up as for the last engine seen

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A cached command hits after a tool that its script starts has changed, or any tool or passed variable
 
 **Found by** a model, fixing `cache-ignores-tools-and-variables`.
 

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A generated file and its source have the same time, so `make` leaves it alone. With `cache: true`, or with `shared` and no cache at all, the source is dated later, and `make` generates it again.
 
 **Found by** a model, testing the caches of 0.3.0.
 

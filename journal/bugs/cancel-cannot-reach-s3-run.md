@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `cancel s3://...` from another folder of the same machine fails, and the run goes on to deploy.
 
 - **Found by** a model.
 - **How it showed.** `cancel s3://...` from another folder of the same machine fails, and the run goes on to deploy.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A group's run is cancelled in the queue, a restore forgets it, and its `--key` brings it back. It never starts, but supersedes the group's earlier runs, which then can't be resumed.
 
 - **Found by** a model, testing the fix of `key-revives-cancelled-run`.
 - **How it showed.** A group's run is cancelled in the queue, a restore forgets it, and its `--key` brings it back. It never

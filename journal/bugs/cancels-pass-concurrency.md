@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: Cancelling runs that wait for approvals starts a root for each at once, to run its `finally`, whatever --concurrency says.
 
 - **Found by** a model.
 - **How it showed.** Cancelling runs that wait for approvals starts a root for each at once, to run its `finally`, whatever

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: In a `try`, `head` waits for the end of `stdin()` if a `let` has joined that with the value of an earlier `try`, although nothing can fail any more. It ended in 0.3.0. Put `take` before the command.
 
 - **Found by** a model, testing the fix of caught-reader-misses-late-failure.
 - **How it showed.** In a `try`, `head` waits for the end of `stdin()` if a `let` has joined that with the value of an earlier

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A command writes its checkpoint on another file system, as /tmp is in every image, and moves it into place with `mv`. None is ever saved, nothing says so, and the next attempt starts from nothing.
 
 - **Found by** a model.
 - **How it showed.** A command writes its checkpoint on another file system, as /tmp is in every image, and moves it into

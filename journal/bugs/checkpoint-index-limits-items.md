@@ -1,6 +1,8 @@
 # checkpoint-index-limits-items
 
 Status: open
+Part: 2
+Summary: In a run with neither `stdin()` nor a `live` command, the index of checkpoints grows with the saved items.
 
 - **Found by:** a model, by reading. It is what [indexes-still-grow](indexes-still-grow.md) left.
 - **How it shows:** Each leaf of checkpoints on disk keeps about 450 bytes in memory. At 64 MiB, 5,244 `once` commands left 472

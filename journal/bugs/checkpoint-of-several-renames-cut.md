@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: If one checkpoint takes several renames, and the command is lost between two or there are over eight, the next attempt can repeat output.
 
 - **Found by** a model, testing 0.3.0.
 - **How it showed.** If one checkpoint takes several renames, and the command is lost between two or there are over eight,

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: Two `write`s name one path, which is written out in the program. The run always fails, but now and then only after one of them has replaced the old file.
 
 - **Found by** a model.
 - **How it showed.** Two `write`s name one path, which is written out in the program. The run always fails, but now and then

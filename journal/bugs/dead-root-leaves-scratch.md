@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: After a root is killed and its run resumed to success, two files stay in the old scratch folder.
 
 - **Found by** a model.
 - **How it showed.** After a root is killed and its run resumed to success, two files stay in the old scratch folder.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A root dies or is replaced while `retain` removes an object on MinIO. If that request arrives late, it takes the next file of that name (from reading, not yet shown).
 
 - **Found by** a model, fixing a related bug.
 - **How it showed.** A root dies or is replaced while `retain` removes an object on MinIO. If that request arrives late, it

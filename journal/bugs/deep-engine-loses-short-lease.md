@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: On an overloaded virtual machine, a busy tree of 8 levels with `--lease 2s` loses its deepest engines, which are then replaced.
 
 - **Found by** CI, twice.
 - **How it showed.** On an overloaded virtual machine, a busy tree of 8 levels with `--lease 2s` loses its deepest engines, which

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A `repeatable` build that is larger than `--spool` runs again and differs. A step that needs only its start has its output saved before the run ends as `diverged`, and the next `resume` keeps it.
 
 - **Found by** a model, reading its own fix.
 - **How it showed.** A `repeatable` build that is larger than `--spool` runs again and differs. A step that needs only its start

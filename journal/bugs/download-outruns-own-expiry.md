@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: With `--keep-for 1s`, a sound download failed once in 16 on a stalled machine.
 
 - **Found by** a model, running `checks/cases/failed-download-counts-as-fetched` with stalled threads.
 - **How it showed.** With `--keep-for 1s`, a sound download failed once in 16 on a stalled machine.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A run reads `latest`, a link to `take2`, and writes `take2`. `run` refuses that, but with `--upload "$PWD/latest" --download .` the download overwrites the source, with exit 0. `--upload latest` is safe.
 
 - **Found by** a model, testing the fix for `download-merges-linked-outputs`.
 - **How it showed.** A run reads `latest`, a link to `take2`, and writes `take2`. `run` refuses that, but with

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `drain` exits with 0, but never moves a `live` command with `restart` that runs on a pool.
 
 - **Found by** a model, testing moves of `live` commands.
 - **How it showed.** `drain` exits with 0, but never moves a `live` command with `restart` that runs on a pool.

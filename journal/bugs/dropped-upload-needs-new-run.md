@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A root dies just as it asks the store to complete an object, and the store later drops that upload. No object ever appeared, yet every `resume` ends as `diverged`.
 
 - **Found by** a model.
 - **How it showed.** A root dies just as it asks the store to complete an object, and the store later drops that upload. No

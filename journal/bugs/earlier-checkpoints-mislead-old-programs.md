@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: 0.3.0 brought back only the newest checkpoint. A command that counts on that, as with `ls ckpt | tail -n 1`, now carries on from `ckpt/9` with the output of `ckpt/10`, and the run succeeds with repeated lines.
 
 - **Found by** a model, testing the fix of [checkpoint-pointer-replaces-data](checkpoint-pointer-replaces-data.md).
 - **How it showed.** 0.3.0 brought back only the newest checkpoint. A command that counts on that, as with `ls ckpt | tail -n 1`,

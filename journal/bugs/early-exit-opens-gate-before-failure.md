@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: `grep -q` reads the output of two test shards, and a `once` deployment and a `write` are `after:` it. Both go ahead at the first line, although the second shard then fails the run. So they do if the input ends in a `fail`.
 
 - **Found by** a model, testing gates.
 - **How it showed.** `grep -q` reads the output of two test shards, and a `once` deployment and a `write` are `after:` it. Both go

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A command declares each segment, and removes it two seconds later to save room. Its engine pauses for 4 s, within the lease, so the file is gone before it is linked, and the step fails.
 
 - **Found by** a model.
 - **How it showed.** A command declares each segment, and removes it two seconds later to save room. Its engine pauses for 4

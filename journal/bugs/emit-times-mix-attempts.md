@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A `repeatable` command makes a source and then its object, and emits the object first. Its engine is lost in between. The saved files have the times of two attempts, so the object looks out of date.
 
 - **Found by** a model.
 - **How it showed.** A `repeatable` command makes a source and then its object, and emits the object first. Its engine is

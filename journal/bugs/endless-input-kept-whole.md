@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: One call of `stdin()` takes the heading, and another passes the rows on. Once the first has finished nothing is dropped, so a long input ends the run as `over_limit`.
 
 - **Found by** a model.
 - **How it showed.** One call of `stdin()` takes the heading, and another passes the rows on. Once the first has finished

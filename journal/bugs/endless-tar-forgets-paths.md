@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In a program with `stdin()` or a `live` command, `tar()` packs two files that clash, with exit 0, if more than 512 other paths come between them.
 
 - **Found by** a model, while fixing `tar-hides-clash-of-items`.
 - **How it showed.** In a program with `stdin()` or a `live` command, `tar()` packs two files that clash, with exit 0, if more

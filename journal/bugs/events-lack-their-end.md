@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: After a power loss, a succeeded run's events don't end with `run_finished`.
 
 - **Found by** a model.
 - **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The key stays in the state, and `offshoot shell` gives it with no passphrase.
 
 - **Found by** a model.
 - **How it showed.** One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: One ended run whose output can't be packed stops the move to replicas at every start. The data folder is already marked as moved, so the service no longer starts without `--database` either.
 
 - **Found by** a model.
 - **How it showed.** One ended run whose output can't be packed stops the move to replicas at every start. The data folder is

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `cat <(cat <(exit 4)) <(true)` can fail with status 2 instead of 4.
 
 - **Found by** a model, running tests with stalled threads.
 - **How it showed.** `cat <(cat <(exit 4)) <(true)` can fail with status 2 instead of 4.

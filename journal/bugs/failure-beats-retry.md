@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A flaky command prints an error page, fails and would be retried. But a step has taken its first line early, and fails the run on that before the retry.
 
 - **Found by** a model.
 - **How it showed.** A flaky command prints an error page, fails and would be retried. But a step has taken its first line

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of its half input, and publishes that.
 
 - **Found by** a model.
 - **How it showed.** An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of

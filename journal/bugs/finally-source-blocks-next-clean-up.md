@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A command makes a cluster and notes its name in a file, which `finally` reads to delete it. The tests fail, and `finally` cleans up. `resume` makes another cluster and passes, but its `finally` is held to the file as the first one read it. It fails before it deletes anything, and neither `resume` nor `cancel` can ever run it.
 
 - **Found by** a model.
 - **How it showed.** A command makes a cluster and notes its name in a file, which `finally` reads to delete it. The tests

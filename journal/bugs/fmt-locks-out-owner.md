@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A user whom an ACL lets edit a program, and who is not in its group, runs `offshoot fmt`. Everyone could read the file before. Now only that user can, and not its former owner.
 
 - **Found by** an independent tester of the fixes to uploads, downloads and layers.
 - **How it showed.** A user whom an ACL lets edit a program, and who is not in its group, runs `offshoot fmt`. Everyone could

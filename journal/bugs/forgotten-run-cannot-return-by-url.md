@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: After a restore, `submit --resume s3://...` is to bring back a forgotten run that had begun. It fails any run that has a relative path, though the bucket has that folder's backup.
 
 - **Found by** a model.
 - **How it showed.** After a restore, `submit --resume s3://...` is to bring back a forgotten run that had begun. It fails

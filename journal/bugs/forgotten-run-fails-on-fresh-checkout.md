@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: After a restore, the same `--key` is to bring a forgotten run back. From a fresh checkout, whose files have the same bytes and later times, it fails that run for good.
 
 - **Found by** a model.
 - **How it showed.** After a restore, the same `--key` is to bring a forgotten run back. From a fresh checkout, whose files

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A root is killed while a `once` command runs on a full cluster. Another run is waiting for an engine, so the frozen command is killed for it at once, and the prompt `resume` fails.
 
 - **Found by** a model.
 - **How it showed.** A root is killed while a `once` command runs on a full cluster. Another run is waiting for an engine, so

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: Under cgroup v1, a dormant engine is killed with its guard, its sweeper and what started it. Its frozen command stays, with its lock, until some run on that machine next sweeps.
 
 - **Found by** a model.
 - **How it showed.** Under cgroup v1, a dormant engine is killed with its guard, its sweeper and what started it. Its frozen

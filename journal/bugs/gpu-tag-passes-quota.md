@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: An engine with the tag `gpu` gets one of its host's devices, but `--quota gpus:any=N` doesn't count it.
 
 - **Found by** a model.
 - **How it showed.** An engine with the tag `gpu` gets one of its host's devices, but `--quota gpus:any=N` doesn't count it.

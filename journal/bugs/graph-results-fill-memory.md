@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The first item of an `each` with `after` is slow, and the results of 5 kB of the others wait for it.
 
 - **Found by** a model.
 - **How it showed.** The first item of an `each` with `after` is slow, and the results of 5 kB of the others wait for it.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: `head` has printed its two lines and exited, but the run never ends, since the endless input passes a lambda with `n + 1`.
 
 - **Found by** a model.
 - **How it showed.** `head` has printed its two lines and exited, but the run never ends, since the endless input passes a

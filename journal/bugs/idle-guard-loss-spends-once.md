@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: An engine's guard is killed while it has no command. A `once` command that comes seconds later never runs, and the run fails, saying that it "had started when it was lost".
 
 - **Found by** a model.
 - **How it showed.** An engine's guard is killed while it has no command. A `once` command that comes seconds later never

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `read port < <(server)` fails after 10 s if the `kill` that stops the server is in a function or a branch. Write `exec 3< <(server); read port <&3`.
 
 - **Found by** a model, testing the fix of killed-server-substitution-fails.
 - **How it showed.** `read port < <(server)` fails after 10 s if the `kill` that stops the server is in a function or a branch.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `write_files` saves onto a volume that is mounted below its folder. A sparse file loses its holes there, so it no longer fits.
 
 - **Found by** a model.
 - **How it showed.** `write_files` saves onto a volume that is mounted below its folder. A sparse file loses its holes there,

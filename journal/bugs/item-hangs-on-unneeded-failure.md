@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The items of an `each` take the first record of a command's output, which has a bad line further on. The command has ended, and nobody needs that line. The run neither ignores it nor fails: it stands still for ever.
 
 - **Found by** a model.
 - **How it showed.** The items of an `each` take the first record of a command's output, which has a bad line further on. The

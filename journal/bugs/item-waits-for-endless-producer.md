@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: Each item takes only the first line of what an unchecked server prints. The server is never stopped, so no item finishes and the run hangs.
 
 - **Found by** a model.
 - **How it showed.** Each item takes only the first line of what an unchecked server prints. The server is never stopped, so

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `head` reads a command's long output, joined with the `data` of a dangling link. The run fails if the `concat` is written inline, and succeeds if it has a `let`.
 
 - **Found by** a model, fixing caught-reader-misses-late-failure.
 - **How it showed.** `head` reads a command's long output, joined with the `data` of a dangling link. The run fails if the `concat`

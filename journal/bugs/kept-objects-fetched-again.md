@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: With stalled threads, a second run fetched all of a bucket's unchanged objects again, in 1 of 7 turns. Its output was right.
 
 - **Found by** a fixer, who looped tests with stalled threads.
 - **How it showed.** With stalled threads, a second run fetched all of a bucket's unchanged objects again, in 1 of 7 turns. Its output was right.

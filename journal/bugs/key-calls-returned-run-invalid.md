@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A restore forgets a run, `submit --resume s3://...` brings it back, and it deploys. Its `--key` then gives a run that is `invalid`, with exit 2, which means that nothing ran.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A restore forgets a run, `submit --resume s3://...` brings it back, and it deploys. Its `--key` then gives a run that is `invalid`, with exit 2, which means that nothing ran.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A program has `cache_folders`, and its folder has no Git remote. The same `submit --key --upload` from an equal folder at another path, as on a second CI worker, is refused as "another request".
 
 - **Found by** a model, testing repeated submissions.
 - **How it showed.** A program has `cache_folders`, and its folder has no Git remote. The same `submit --key --upload` from an

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A restore forgets a run and the one that it reused. The very same `submit --key --reuse` is refused with "your team has no run", and without `--reuse` as "another request".
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A restore forgets a run and the one that it reused. The very same `submit --key --reuse` is refused with "your team has no run", and without `--reuse` as "another request".

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A supervisor that is killed just as it makes an engine's folder leaves that folder, with no data in it.
 
 - **Found by** a model, fixing [killed-launch-leaves-folder](killed-launch-leaves-folder.md).
 - **How it showed.** A supervisor that is killed just as it makes an engine's folder leaves that folder, with no data in it.

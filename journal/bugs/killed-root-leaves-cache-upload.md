@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A killed root's unfinished upload to a cache in a bucket isn't aborted (from reading, not yet shown).
 
 - **Found by** a model, reading its fix of [killed-roots-pass-cache-limit](killed-roots-pass-cache-limit.md).
 - **How it showed.** A killed root's unfinished upload to a cache in a bucket isn't aborted (from reading, not yet shown).

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A download has replaced an uploaded file, and the service has since dropped the upload, after 30 hours. The very same `submit --key` is then refused as "another upload". Without `--upload` it still gives the run.
 
 - **Found by** a model, fixing a related bug.
 - **How it showed.** A download has replaced an uploaded file, and the service has since dropped the upload, after 30 hours. The

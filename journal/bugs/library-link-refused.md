@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A library behind a symbolic link has `use "../common.flow"`. The program has another file of that name, and is refused.
 
 - **Found by** a model.
 - **How it showed.** A library behind a symbolic link has `use "../common.flow"`. The program has another file of that name,

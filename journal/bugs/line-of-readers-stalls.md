@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: 79 shards read one build of 600 small files. With no fault, the line of readers comes to a standstill: all are idle, and wait for chunks that their holder has. It takes a timer of 8 s, which then doubles, to get them going.
 
 - **Found by** a model.
 - **How it showed.** 79 shards read one build of 600 small files. With no fault, the line of readers comes to a standstill:

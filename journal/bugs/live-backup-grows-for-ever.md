@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: With a service's state in a bucket, the backup of a run's own folder keeps every segment that `retain:` has removed.
 
 - **Found by** a model.
 - **How it showed.** With a service's state in a bucket, the backup of a run's own folder keeps every segment that `retain:`

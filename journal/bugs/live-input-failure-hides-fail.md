@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: The input of a `live` command outside any `try` ends in a `fail("why")`. The run fails, but says only "its input failed".
 
 - **Found by** a model, reading its own fix.
 - **How it showed.** The input of a `live` command outside any `try` ends in a `fail("why")`. The run fails, but says only "its

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: With --keep-going, a command that feeds a `live` one fails. The run's message blames the `live` command, and names neither the step that failed nor its status.
 
 - **Found by** a model.
 - **How it showed.** With --keep-going, a command that feeds a `live` one fails. The run's message blames the `live` command,

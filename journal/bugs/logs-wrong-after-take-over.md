@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: The machine of a replica is paused, and another replica ends its run as cancelled. When the machine wakes, the old root adds to the log of that ended run.
 
 - **Found by** a model.
 - **How it showed.** The machine of a replica is paused, and another replica ends its run as cancelled. When the machine

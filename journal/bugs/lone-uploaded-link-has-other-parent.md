@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: `--upload current` sends a folder in place of the link `current -> apps/v2`, if `apps/v2` isn't uploaded too or the link is absolute. So `current/../config` reads an uploaded `config`, where `run` reads `apps/config`, with exit 0.
 
 - **Found by** a model, fixing `uploaded-link-reads-other-file`.
 - **How it showed.** `--upload current` sends a folder in place of the link `current -> apps/v2`, if `apps/v2` isn't uploaded

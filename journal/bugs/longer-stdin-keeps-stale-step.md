@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A `repeatable` command loads `stdin()`, which is cut short, and a report is `after:` it. `resume` loads the whole input afresh, but the report is thawed or takes its checkpoint, and is saved with the short input's figures, with exit 0.
 
 - **Found by** a model, testing `resume` with a longer `stdin()`.
 - **How it showed.** A `repeatable` command loads `stdin()`, which is cut short, and a report is `after:` it. `resume` loads the

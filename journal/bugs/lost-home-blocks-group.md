@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A group's run waits for an approval as its service moves to replicas, and that machine is then lost. A cancel is confirmed, but the run stays `running`, and no later run of its group starts, even with `--supersede`.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A group's run waits for an approval as its service moves to replicas, and that machine is then lost. A cancel is confirmed, but the run stays `running`, and no later run of its group starts, even with `--supersede`.

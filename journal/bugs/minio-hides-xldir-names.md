@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: On MinIO, files that `write_files` saves in a folder whose name ends in `__XLDIR__` never come back from `**`. Both runs exit with 0.
 
 - **Found by** a model, testing buckets.
 - **How it showed.** On MinIO, files that `write_files` saves in a folder whose name ends in `__XLDIR__` never come back from

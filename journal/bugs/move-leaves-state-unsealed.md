@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A failed run moves to replicas, and deploys there. The operator goes back by putting the earlier `queue.db` in its place. The run's old local state still passes for the original, so `submit --resume` runs its `once` command again, with no `--again`.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A failed run moves to replicas, and deploys there. The operator goes back by putting the earlier `queue.db` in its place. The run's old local state still passes for the original, so `submit --resume` runs its `once` command again, with no `--again`.

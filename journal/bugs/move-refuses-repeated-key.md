@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: After a move to replicas, the very same `submit --key` is refused as "another request".
 
 - **Found by** a model.
 - **How it showed.** After a move to replicas, the very same `submit --key` is refused as "another request".

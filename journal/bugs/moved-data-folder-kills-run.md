@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A stopped service's data folder is moved, and the old path is made a link to it two seconds later. Its roots have ended by then, which fails any run that was in a `once` command.
 
 - **Found by** a model, testing the fix of `restored-folder-misses-live-root`, which caused it.
 - **How it showed.** A stopped service's data folder is moved, and the old path is made a link to it two seconds later. Its roots

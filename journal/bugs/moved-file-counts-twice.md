@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `disk` is measured by a walk of the command's folders. A file that is moved meanwhile counts twice, and that one reading ends the run as `over_limit`, though the command never had over two thirds of its `disk`.
 
 - **Found by** a model.
 - **How it showed.** `disk` is measured by a walk of the command's folders. A file that is moved meanwhile counts twice, and

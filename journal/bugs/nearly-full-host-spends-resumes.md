@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: With `--roots-on-hosts`, a host whose disk has too little room for an upload doesn't refuse the root. Each try costs a resume, and the run fails without having started. A replica with the same disk lets it wait.
 
 - **Found by** a model.
 - **How it showed.** With `--roots-on-hosts`, a host whose disk has too little room for an upload doesn't refuse the root.

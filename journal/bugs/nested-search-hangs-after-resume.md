@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The item of a `stop_early` search has given its result to `first()`, and a second search inside it is still at work. The run is cancelled. That search fails in its `try`, and every `resume` then stands still for ever.
 
 - **Found by** a model, cancelling and resuming generated programs.
 - **How it showed.** The item of a `stop_early` search has given its result to `first()`, and a second search inside it is still

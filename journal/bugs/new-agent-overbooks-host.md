@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: An agent that is started beside one that is finishing (SIGUSR1) gives out the memory that the other's engines have reserved. Cores and disk aren't counted either.
 
 - **Found by** a model, testing the fix of `new-agent-gives-busy-gpu`.
 - **How it showed.** An agent that is started beside one that is finishing (SIGUSR1) gives out the memory that the other's engines

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A command whose block also has a later hand-off, or a later `once` command, gets no SIGTERM when its host's notice runs out. It dies with the machine, and makes no checkpoint.
 
 - **Found by** a model.
 - **How it showed.** A command whose block also has a later hand-off, or a later `once` command, gets no SIGTERM when its

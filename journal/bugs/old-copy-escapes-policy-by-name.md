@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: If a bucket's policy closes an object by its own name or ending, and not by its folder, the hidden copy that a run keeps of it is open.
 
 - **Found by:** a model, fixing a related bug.
 - **How it showed:** If a bucket's policy closes an object by its own name or ending, and not by its folder, the hidden copy

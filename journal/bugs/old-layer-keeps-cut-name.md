@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: 0.3.0 has unpacked a file of a layer under a cut name, since its attribute holds a line end. After an upgrade, commands still read the old file of the lower layer, with exit 0.
 
 - **Found by** an independent tester of the fixes to uploads, downloads and layers.
 - **How it showed.** 0.3.0 has unpacked a file of a layer under a cut name, since its attribute holds a line end. After an

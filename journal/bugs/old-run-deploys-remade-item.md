@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A run that 0.3.0 began has built and tested packages in an `each`, with a `repeatable` command. If `resume` builds an early one differently, a `once` command still deploys it untested.
 
 - **Found by** a model, testing the fix of [each-forgets-repeatable-attempts](each-forgets-repeatable-attempts.md).
 - **How it showed.** A run that 0.3.0 began has built and tested packages in an `each`, with a `repeatable` command. If `resume`

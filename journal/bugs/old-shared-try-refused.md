@@ -1,6 +1,8 @@
 # old-shared-try-refused
 
 Status: open
+Part: 3
+Summary: `resume` refuses a run of `e4f34fd` in which two callers shared an `each` with `keep_going` that had no items.
 
 - **Found by:** a model, by reading, while it made stored runs of `e4f34fd` resume ([compiler](../compiler.md)). Another made it show.
 - **How it shows:** `resume` refuses a run of `e4f34fd` with "the journal belongs to a different program". It takes an `each` with

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: The disk fails a tree's write-back for a moment, and the run rightly ends. The disk is well again, but one `resume` after another fails with that old error.
 
 - **Found by** a model.
 - **How it showed.** The disk fails a tree's write-back for a moment, and the run rightly ends. The disk is well again, but

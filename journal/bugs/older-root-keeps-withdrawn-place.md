@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: An isolated root of 0.3.0 that works on through the upgrade keeps an `--allow` or `--expose` that has been withdrawn. A dormant engine that is woken keeps its `--allow` too.
 
 - **Found by** a model, fixing [old-root-ignores-new-isolation](old-root-ignores-new-isolation.md).
 - **How it showed.** An isolated root of 0.3.0 that works on through the upgrade keeps an `--allow` or `--expose` that has been

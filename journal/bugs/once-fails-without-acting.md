@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: An engine is lost while the root is still saving its claim to a `once` command. The command was never allowed to start, yet the run fails and needs `--again`.
 
 - **Found by** a model.
 - **How it showed.** An engine is lost while the root is still saving its claim to a `once` command. The command was never

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: With one engine to be had, a `once` command starts on the first bytes of its input, and keeps the place that the rest of that input needs. The run ends as `no_engine`, with the command half done.
 
 - **Found by** a model.
 - **How it showed.** With one engine to be had, a `once` command starts on the first bytes of its input, and keeps the place

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A protected `once` command fails just after its root's death. Its status and its last words are dropped, so its `try` never catches it, and the only way on is to run it again.
 
 - **Found by** a model.
 - **How it showed.** A protected `once` command fails just after its root's death. Its status and its last words are dropped,

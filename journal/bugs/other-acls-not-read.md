@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: The ACLs of macOS, Windows and SMB don't narrow a copy's mode.
 
 - **Found by** a model.
 - **How it showed.** The ACLs of macOS, Windows and SMB don't narrow a copy's mode, against FILE-8.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A step waits for a host that another run fills. `--deadline` never comes while any engine of its own run works, even on a host that the step could never use. With a `live` server there, the run waits without end.
 
 - **Found by** a model.
 - **How it showed.** A step waits for a host that another run fills. `--deadline` never comes while any engine of its own run

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A served run needs more scratch room than the whole disk has. Since the disk is over half full, the run never ends, and keeps its place from a small run behind it.
 
 - **Found by** a model.
 - **How it showed.** A served run needs more scratch room than the whole disk has. Since the disk is over half full, the run

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A service keeps its state in a bucket, as every replica does. A run saves 100,000 small files in its own folder, and its root far passes `--memory`.
 
 - **Found by** a model.
 - **How it showed.** A service keeps its state in a bucket, as every replica does. A run saves 100,000 small files in its own

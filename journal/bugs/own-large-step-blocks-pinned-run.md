@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A run has a `live` server on one core of a host, a step that waits for that whole host, and a later client that would end the server. The client gets no engine, though three cores stand idle, and the run hangs past its `--deadline`.
 
 - **Found by** a model, testing the fix of `reservation-deadlocks-pinned-run`, of which this is what is left.
 - **How it showed.** A run has a `live` server on one core of a host, a step that waits for that whole host, and a later client

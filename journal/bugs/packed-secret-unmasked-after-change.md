@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: After a `resume` with another value for a secret, a log can show the first value, if a saved output holds it compressed, escaped or cut short, or was saved by 0.3.0 or earlier.
 
 - **Found by** a model, as what remains of [changed-secret-unmasked](changed-secret-unmasked.md).
 - **How it showed.** After a `resume` with another value for a secret, a log can show the first value, if a saved output holds it

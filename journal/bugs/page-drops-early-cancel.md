@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: While the page changes its view, the old one's buttons show until the service answers. A Cancel that is pressed then does nothing.
 
 - **Found by** a model, tracing a test of the page that failed now and then.
 - **How it showed.** While the page changes its view, the old one's buttons show until the service answers. A Cancel that is pressed then does nothing.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: For a map whose keys aren't text or whole numbers, the page's New run shows the default in a form that is refused as a parameter.
 
 - **Found by** a model, testing the fix of `page-changes-parameters`.
 - **How it showed.** For a map whose keys aren't text or whole numbers, the page's New run shows the default in a form that is

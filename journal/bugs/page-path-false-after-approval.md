@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: After an approval, the page's critical path has the wrong steps, and says that the root was cancelled.
 
 - **Found by** a model.
 - **How it showed.** After an approval, the page's critical path has the wrong steps, and says that the root was cancelled.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A command that reads a `once` command's output has an empty `waits_for` in the events, from which the page draws the critical path.
 
 - **Found by** a model, testing the fix of `page-path-lost-to-scarce-engines`.
 - **How it showed.** A command that reads a `once` command's output has an empty `waits_for` in the events, from which the page

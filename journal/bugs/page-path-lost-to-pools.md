@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: The page's critical path leaves out the items that held a pool's slot.
 
 - **Found by** a model.
 - **How it showed.** The page's critical path leaves out the items that held a pool's slot.

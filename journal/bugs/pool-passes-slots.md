@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A pool has one slot. An unchecked command there is merely slow, and after a lease the next command starts beside it.
 
 - **Found by** a model.
 - **How it showed.** A pool has one slot. An unchecked command there is merely slow, and after a lease the next command

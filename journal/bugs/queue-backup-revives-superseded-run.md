@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A group's run is cancelled by `--supersede`, and the later one deploys. An earlier `queue.db` is put back, as the manual describes. The cancelled run goes on unasked, and deploys the old version over the new.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A group's run is cancelled by `--supersede`, and the later one deploys. An earlier `queue.db` is put back, as the manual describes. The cancelled run goes on unasked, and deploys the old version over the new.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A store wants all parts but the last to have one size, as R2 does. An object of 28.5 GB has over 5,000 parts, of which the later ones grow, so it is refused after all of it was sent.
 
 - **Found by** a model.
 - **How it showed.** A store wants all parts but the last to have one size, as R2 does. An object of 28.5 GB has over 5,000

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A service's `ready` can pass against a different server of the same machine, if it doesn't name the port or the service already listens on another.
 
 - **Found by** a model, as what remains of [ready-takes-other-items-service](ready-takes-other-items-service.md).
 - **How it showed.** A service's `ready` can pass against a different server of the same machine, if it doesn't name the port or

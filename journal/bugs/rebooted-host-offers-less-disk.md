@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A host measures its free disk before it clears away its dead engines' folders, and offers that much for as long as it runs.
 
 - **Found by** a model.
 - **How it showed.** A host measures its free disk before it clears away its dead engines' folders, and offers that much for

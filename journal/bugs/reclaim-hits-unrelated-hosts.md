@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A run waits for the one large host, which is full. After 30 s the orchestrator makes a third run, which works only on another host, give engines back. That frees nothing of use, so it goes on without end, and that run's commands restart again and again.
 
 - **Found by** a model.
 - **How it showed.** A run waits for the one large host, which is full. After 30 s the orchestrator makes a third run, which

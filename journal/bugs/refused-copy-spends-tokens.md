@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A refused `resume` of a copy keeps the original from thawing its `once` command.
 
 - **Found by** a model.
 - **How it showed.** A refused `resume` of a copy keeps the original from thawing its `once` command.

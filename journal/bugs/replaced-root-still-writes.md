@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A root is paused with a segment on its way to the bucket. Its successor finishes the channel, and `retain` removes that segment. It then comes back, and stays for good.
 
 - **Found by** a model.
 - **How it showed.** A root is paused with a segment on its way to the bucket. Its successor finishes the channel, and

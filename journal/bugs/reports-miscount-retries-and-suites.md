@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A test that passed on a retry counts as failed, if its tool lists each try. An error of a whole suite doesn't count at all.
 
 - **Found by** a model.
 - **How it showed.** A test that passed on a retry counts as failed, if its tool lists each try.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: An orchestrator restarts while a host and the root on it are away for 6 s, which is within the lease. It grants their capacity to another run, so twice as many engines work as `--capacity` allows.
 
 - **Found by** a model.
 - **How it showed.** An orchestrator restarts while a host and the root on it are away for 6 s, which is within the lease. It

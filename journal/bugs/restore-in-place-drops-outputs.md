@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A backup is put over a stopped service's data folder with `rsync -a` while a root lives. The run succeeds, and `--download` exits with 0 but lacks the outputs that it wrote since. Remove the data folder before you restore it.
 
 - **Found by** a model, testing the fix of `restored-folder-misses-live-root`.
 - **How it showed.** A backup is put over a stopped service's data folder with `rsync -a` while a root lives. The run succeeds,

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A restored database has a run as running that has since ended and been resumed. A cancel stops it, but is refused with "another service took it over", and the run is shown as `failed`.
 
 - **Found by** a model, testing the fix of `cancel-misses-forgotten-resume`.
 - **How it showed.** A restored database has a run as running that has since ended and been resumed. A cancel stops it, but is

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A restored data folder asks again for an approval that was rejected.
 
 - **Found by** a model.
 - **How it showed.** A restored data folder asks again for an approval that was rejected.

@@ -1,6 +1,8 @@
 # resume-after-finally-skips-set-up
 
 Status: open
+Part: 2
+Summary: If `finally` has undone a step that is settled, such as the making of a cluster, no `resume` can succeed.
 
 - **Found by:** a model, as a tester. Two models worked on the fix.
 - **How it showed:** A test fails, `finally` deletes its cluster, and `resume` skips the finished step that

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The `stdin()` of a run had ended and is saved. Its `resume` inherits an open, silent pipe, as under `ssh` or a CI runner, and waits for ever.
 
 - **Found by** a model.
 - **How it showed.** The `stdin()` of a run had ended and is saved. Its `resume` inherits an open, silent pipe, as under

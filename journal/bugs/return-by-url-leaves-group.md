@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A restore forgets a group's failed run, and the later one that has deployed. `submit --resume s3://...` at that same service brings the first back outside its group, and it deploys the old version over the new.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A restore forgets a group's failed run, and the later one that has deployed. `submit --resume s3://...` at that same service brings the first back outside its group, and it deploys the old version over the new.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A restore forgets a group's running run, and a later one is submitted with `--supersede`. When its `--key` brings the first back, it isn't cancelled. It deploys, and then the later one does.
 
 - **Found by** a model, testing the fix of `key-return-kills-running-deployment`, which caused it.
 - **How it showed.** A restore forgets a group's running run, and a later one is submitted with `--supersede`. When its `--key`

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A restore forgets a waiting run of 0.3.0. Its `--key` brings it back on this release, although `--releases` has 0.3.0, so it fails if its program uses something that has changed.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A restore forgets a waiting run of 0.3.0. Its `--key` brings it back on this release, although `--releases` has 0.3.0, so it fails if its program uses something that has changed.

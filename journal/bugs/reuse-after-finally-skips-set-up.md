@@ -1,6 +1,8 @@
 # reuse-after-finally-skips-set-up
 
 Status: open
+Part: 3
+Summary: `--reuse` takes a set-up command that has an input from the earlier run, though that run's `finally` has undone it, so the test that is `after:` it fails.
 
 - **Found by** a model, by reading. A model reproduced it.
 - **How it shows.** `--reuse` takes a set-up command that has an input, though the earlier run's `finally` has undone it. The test after it fails.

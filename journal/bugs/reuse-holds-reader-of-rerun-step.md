@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: With `--reuse`, a command waits for the end of its input even if that comes from a command which is running again, so that nothing can be taken. A server that is piped into its test then hangs, and a pipe longer than the spool ends as over_limit.
 
 - **Found by** a model.
 - **How it showed.** With `--reuse`, a command waits for the end of its input even if that comes from a command which is

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: Behind a proxy that hides SeaweedFS's name, an upload that is aborted while its first part is on the way appears with the right bytes, but without its mode and time (from reading, not yet shown).
 
 - **Found by** a model, fixing a related bug.
 - **How it showed.** Behind a proxy that hides SeaweedFS's name, an upload that is aborted while its first part is on the way

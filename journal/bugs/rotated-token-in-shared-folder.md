@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: The token file of an agent that runs as root has another file beside it, and is replaced by a rename. A command that keeps reading that path gets the token. The agent warns of this as it starts.
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** The token file of an agent that runs as root has another file beside it, and is replaced by a rename. A

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: `submit --key` with another value of a secret gives the earlier run.
 
 - **Found by** a model, fixing [same-key-ignores-new-upload](same-key-ignores-new-upload.md), of which this is what is left.
 - **How it showed.** `submit --key` with another value of a secret gives the earlier run.

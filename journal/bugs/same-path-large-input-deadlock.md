@@ -1,6 +1,8 @@
 # same-path-large-input-deadlock
 
 Status: open
+Part: 2
+Summary: Two runs with `same_path` steps can deadlock if the input that waits is over half of the free disk.
 
 - **Found by** a model, as what remains after the fix of [same-path-wait-fills-disk](same-path-wait-fills-disk.md).
 - **How it showed.** Two runs with `same_path` steps can deadlock if the input that waits is over half of the free disk.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: With --isolate, a server resets a connection in the middle of a download that has no stated length. The sandbox's network turns the reset into a clean end, so `curl -f` exits with 0, and the cut file is saved. Without --isolate the run fails.
 
 - **Found by** a model.
 - **How it showed.** With --isolate, a server resets a connection in the middle of a download that has no stated length. The

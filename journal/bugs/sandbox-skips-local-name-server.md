@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: If the first name server is down, a sandbox does not ask a second that is on loopback or IPv6.
 
 - **Found by** a model.
 - **How it showed.** If the first name server is down, a sandbox does not ask a second that is on loopback or IPv6.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: On SeaweedFS, `**` leaves out what another program has put in a folder called `.uploads` or `NAME.versions`, with exit 0 and no word.
 
 - **Found by** a model.
 - **How it showed.** On SeaweedFS, `**` leaves out what another program has put in a folder called `.uploads` or

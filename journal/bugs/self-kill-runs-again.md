@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A command that kills itself with SIGKILL, other than through GNU `timeout`, is taken for lost and runs again.
 
 - **Found by** a model, as what remains of [own-timeout-kill-runs-again](own-timeout-kill-runs-again.md).
 - **How it showed.** A command that kills itself with SIGKILL, other than through GNU `timeout`, is taken for lost and runs again.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In `sh`, `total=$(( $(wc -l < a) + $(wc -l < b) ))` goes on if `a` is missing, and the wrong sum is saved with exit 0. So does `sums[$(basename a)]=$(sha256sum a)`, with an empty value.
 
 - **Found by** an independent tester of the core and its commands.
 - **How it showed.** In `sh`, `total=$(( $(wc -l < a) + $(wc -l < b) ))` goes on if `a` is missing, and the wrong sum is saved

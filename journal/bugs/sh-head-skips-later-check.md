@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In `sh`, `{ cat log; grep --quiet PASS log; } | head` fails for a short log without that word, and passes for a long one. So it does with `grep PASS log > /dev/null`. With `grep -q` it always fails.
 
 - **Found by** an independent tester of the core and its commands.
 - **How it showed.** In `sh`, `{ cat log; grep --quiet PASS log; } | head` fails for a short log without that word, and passes

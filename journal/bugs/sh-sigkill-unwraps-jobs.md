@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In an `sh` that kills its jobs by `%` or `jobs` and also sends SIGKILL or SIGSTOP, a late `wait` misses the failure of a background pipeline's earlier stage.
 
 - **Found by** a model, as what remains of [sh-wait-misses-failed-pipeline](sh-wait-misses-failed-pipeline.md).
 - **How it showed.** In an `sh` that kills its jobs by `%` or `jobs` and also sends SIGKILL or SIGSTOP, a late `wait` misses the

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In `sh`, `awk "$program" data | head` and `find d "${actions[@]}" | head` count as stages that only print, whatever the variable holds. They die halfway through writing or deleting files, with exit 0, where `bash -o pipefail` fails.
 
 - **Found by** an independent tester of the core and its commands.
 - **How it showed.** In `sh`, `awk "$program" data | head` and `find d "${actions[@]}" | head` count as stages that only print,

@@ -1,6 +1,8 @@
 # shared-tar-file-changed
 
 Status: open
+Part: 3
+Summary: Items that only read their `shared` files with `tar c` fail with "file changed as we read it" whenever another item starts or ends on that engine.
 
 - **Found by** a model, testing the language.
 - **How it showed.** Items that pack a `shared` file with GNU `tar c` fail with "file changed as we read it" when

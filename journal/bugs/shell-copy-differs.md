@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: In `offshoot shell`, hard links are separate files, folders have mode 700, and absolute links into the working folder dangle.
 
 - **Found by** a model.
 - **How it showed.** In `offshoot shell`, hard links are separate files, folders have mode 700, and absolute links into the

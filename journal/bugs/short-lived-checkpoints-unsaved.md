@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A command removes each checkpoint folder within 50 ms of making it. Hardly any is saved, and nothing says so.
 
 - **Found by** a model, fixing [quick-rotated-checkpoints-unsaved](quick-rotated-checkpoints-unsaved.md).
 - **How it showed.** A command removes each checkpoint folder within 50 ms of making it. Hardly any is saved, and nothing says so.

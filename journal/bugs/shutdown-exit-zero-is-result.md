@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A shutdown signals a command half a second before its guard and engine. The command exits with 0 on SIGTERM, and its cut output is saved and cached.
 
 - **Found by** a model.
 - **How it showed.** A shutdown signals a command half a second before its guard and engine. The command exits with 0 on

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: On systems other than Linux, a silent Git server can still hang a run. Known from the code only.
 
 - **Found by** a model, fixing [git-ssh-waits-for-ever](git-ssh-waits-for-ever.md), of which this is what is left.
 - **How it showed.** On systems other than Linux, a silent Git server can still hang a run. Known from the code only.

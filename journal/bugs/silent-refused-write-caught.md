@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A command reserves more room than the scratch disk has, in one request, and its log doesn't end by saying so. `try` takes that for its own failure.
 
 - **Found by** a model, as what remains of [large-refused-write-caught](large-refused-write-caught.md).
 - **How it showed.** A command reserves more room than the scratch disk has, in one request, and its log doesn't end by saying

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The first item of a large `each` with `after` fails inside a `try`. Skipping the others takes far more memory than running them: the root passes `--memory`, and ends as `over_limit` where the failure should have been caught.
 
 - **Found by** a model.
 - **How it showed.** The first item of a large `each` with `after` fails inside a `try`. Skipping the others takes far more

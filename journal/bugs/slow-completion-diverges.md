@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A root dies while the store takes 25 s to complete its object. `resume` gives that up after 20 s and runs the command again. The first object then appears, and the run is `diverged` for good.
 
 - **Found by** a model.
 - **How it showed.** A root dies while the store takes 25 s to complete its object. `resume` gives that up after 20 s and

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A process that has left its command's session, and prints to `stdout` or pauses over a second before it writes a kept file, is killed, and the short output is saved.
 
 - **Found by** a model, as what remains of [daemon-cuts-kept-file](daemon-cuts-kept-file.md).
 - **How it showed.** A process that has left its command's session, and prints to `stdout` or pauses over a second before it

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `resume` refuses a sound run of 0.3.0 whose items pass on an outer source of under 1 MiB.
 
 - **Found by** a model, reading the test of [resumed-items-get-snapshot-markers](resumed-items-get-snapshot-markers.md).
 - **How it showed.** `resume` refuses a sound run of 0.3.0 whose items pass on an outer source of under 1 MiB.

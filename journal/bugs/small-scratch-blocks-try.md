@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: The scratch disk has 900 MiB free, and nothing is written to it. A `grep` that finds nothing, with `check: [0, 1]`, ends the run as `over_limit`.
 
 - **Found by** a model.
 - **How it showed.** The scratch disk has 900 MiB free, and nothing is written to it. A `grep` that finds nothing, with

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A service without replicas doesn't notice that its whole disk was rolled back to a snapshot, so a group's older run can deploy again.
 
 - **Found by** a model, fixing [restored-queue-deploys-old-run](restored-queue-deploys-old-run.md), of which this is what is
   left.

@@ -1,6 +1,8 @@
 # snapshot-repeats-once
 
 Status: open
+Part: 1
+Summary: After the state's whole file system is rolled back to a snapshot, `resume` starts a `once` command that ran after the snapshot again, with no `--again`, and prints to a pipe again what came after it.
 
 - **Found by:** a model, from a gap that the fix of [restored-state-repeats-once](restored-state-repeats-once.md) left.
 - **How it shows:** After the whole file system or bucket of a state is rolled back to a snapshot, `resume` starts a `once`

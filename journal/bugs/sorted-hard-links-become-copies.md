@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: Hard links that a `sort_by` puts before their first name, or whose first name a `filter` drops, are saved and packed as separate copies, though they stay together. Exit 0.
 
 - **Found by** a model.
 - **How it showed.** Hard links that a `sort_by` puts before their first name, or whose first name a `filter` drops, are

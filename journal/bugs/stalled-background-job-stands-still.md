@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: On a stalled machine, a run whose background job writes kept files had no event for 60 s, twice in 88 runs.
 
 - **Found by** a model, running tests with stalled threads.
 - **How it showed.** On a stalled machine, a run whose background job writes kept files had no event for 60 s, twice in 88 runs.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: On a stalled machine, a run can end with its kept files missing from the host's store.
 
 - **Found by** a model, running tests with stalled threads.
 - **How it showed.** On a stalled machine, a run can end with its kept files missing from the host's store.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A root with its state in a bucket stands still while it publishes a local file. It holds a lock there, so the root that takes over waits, and then fails.
 
 - **Found by** a model.
 - **How it showed.** A root with its state in a bucket stands still while it publishes a local file. It holds a lock there,

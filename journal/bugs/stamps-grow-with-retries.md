@@ -1,6 +1,8 @@
 # stamps-grow-with-retries
 
 Status: open
+Part: 2
+Summary: Each retry or loss of an item that had printed adds 16 bytes to the later checkpoints of its `each` and of its readers, for good.
 
 - **Found by:** a model, by reading. It was a part of [indexes-still-grow](indexes-still-grow.md).
 - **How it shows:** Each checkpoint lists the stamps of all its step's earlier output. An item that is lost or retried after it has

@@ -1,6 +1,8 @@
 # starts-on-output-taken-back
 
 Status: open
+Part: 3
+Summary: In a `try`, commands start on output that is then dropped.
 
 - **Found by:** a model, with the meaning check. Two models worked on it.
 - **How it shows:** A caught command streams its output, and takes it back if its input then fails. An `each` or `if` may have

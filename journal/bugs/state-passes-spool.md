@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A `try` saves and tests a build of 200 MiB, and its outcome starts a command. The state folder takes a whole copy, although `--spool` is 16 MiB.
 
 - **Found by** a model.
 - **How it showed.** A `try` saves and tests a build of 200 MiB, and its outcome starts a command. The state folder takes a

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A container that outlives its command, and has one of that command's input files mounted by itself,
 
 **Found by** a model, fixing `store-lends-folder-in-use`.
 

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A run with its state in a bucket ends when the store is away for 15 s, though nothing has taken it over. Its command is killed.
 
 - **Found by** a model.
 - **How it showed.** A run with its state in a bucket ends when the store is away for 15 s, though nothing has taken it over.

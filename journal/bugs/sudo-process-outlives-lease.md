@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A command of an ordinary user runs a job under `sudo`. Its engine is killed. The job goes on writing long after the lease, beside its replacement, and the run succeeds without a word of it.
 
 - **Found by** a model.
 - **How it showed.** A command of an ordinary user runs a job under `sudo`. Its engine is killed. The job goes on writing

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: `gunzip() | take(n)` reads on to the checksum, but nothing waits for it. Damaged bytes replace a good file, or reach a `once` command with a clean end, before the run fails. Inside a `try`, `ok` is false but the damaged file stays.
 
 - **Found by** a model, testing readers that stop early.
 - **How it showed.** `gunzip() | take(n)` reads on to the checksum, but nothing waits for it. Damaged bytes replace a good file,

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A reader takes away a file of an unpacked archive once it has appeared, and the root is killed before it has made a hard link to that file. No `resume` gets on.
 
 - **Found by** a model.
 - **How it showed.** A reader takes away a file of an unpacked archive once it has appeared, and the root is killed before it

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A root is killed while a command logs. After the thaw, a piece of its log is there twice, with no mark.
 
 - **Found by** a model.
 - **How it showed.** A root is killed while a command logs. After the thaw, a piece of its log is there twice, with no mark.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A root is killed, and its successor is killed while it takes the dormant engine over. The frozen `once` command is healthy, but the third root cannot thaw it, and the run fails.
 
 - **Found by** a model.
 - **How it showed.** A root is killed, and its successor is killed while it takes the dormant engine over. The frozen `once`

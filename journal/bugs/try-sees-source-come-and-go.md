@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: Each item reads one optional settings file in a `try`. If that file is added or removed during the run, or before `resume`, some items use it and others don't, with exit 0. An edit fails the run. Objects, URLs and globs behave alike.
 
 - **Found by** an independent tester of the clients and connectors.
 - **How it showed.** Each item reads one optional settings file in a `try`. If that file is added or removed during the run, or before `resume`, some items use it and others don't, with exit 0. An edit fails the run. Objects, URLs and globs behave alike.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: In a `try`, `grep -q` reads the joined logs of a test and of a linter with `check: false`. If the test takes two seconds to fail, the reader counts as passed, and a deployment after it runs, with exit 0. If it fails at once, none does.
 
 - **Found by** a model, comparing generated programs under two timings.
 - **How it showed.** In a `try`, `grep -q` reads the joined logs of a test and of a linter with `check: false`. If the test takes

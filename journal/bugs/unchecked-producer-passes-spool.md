@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A `check: false` producer larger than `--spool` ends as `over_limit` where a checked one succeeds.
 
 - **Found by** a model.
 - **How it showed.** A `check: false` producer larger than `--spool` ends as `over_limit` where a checked one succeeds. Seen

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A `gunzip` that only an untaken branch reads fails the run on input that isn't gzip, if a `take` is behind it, and an `each`, a `try` or a treatment with several callers is on the way to the `if`. Move the `gunzip` into the branch.
 
 - **Found by** a model, as what remains of [unchosen-gunzip-fails-run](unchosen-gunzip-fails-run.md).
 - **How it showed.** A `gunzip` that only an untaken branch reads fails the run on input that isn't gzip, if a `take` is behind

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: A failed run moves to replicas, and succeeds there. The operator goes back by putting the earlier `queue.db` in its place. `submit --resume --download` then exits with 0, but lacks the outputs and `stdout` that came after the move.
 
 - **Found by** an independent tester of the operator's tools.
 - **How it showed.** A failed run moves to replicas, and succeeds there. The operator goes back by putting the earlier `queue.db` in its place. `submit --resume --download` then exits with 0, but lacks the outputs and `stdout` that came after the move.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: On a disk without extended attributes, `sed -i` on a file that `write_files(retain:)` has shown fails the run. In 0.3.0, and on other disks, the run goes on and the file stays.
 
 - **Found by** a model, testing the fix of `unlabelled-retain-misses-rival`.
 - **How it showed.** On a disk without extended attributes, `sed -i` on a file that `write_files(retain:)` has shown fails the

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A firewall cuts the leading orchestrator off from all runs and hosts, but not from its bucket. It stays the leader, so runs end as `no_engine` beside a healthy standby. Needs nft.
 
 - **Found by** a model.
 - **How it showed.** A firewall cuts the leading orchestrator off from all runs and hosts, but not from its bucket. It stays

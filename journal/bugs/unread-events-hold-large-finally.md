@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: The reader of `--events` has stalled, and the run is cancelled. `finally` stands still after 2,000 commands, and ends at its timeout with its clean-up undone.
 
 - **Found by** a model.
 - **How it showed.** The reader of `--events` has stalled, and the run is cancelled. `finally` stands still after 2,000

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: A service that isn't root can't deliver a tree with a file or folder that its owner can't read, such as `etc/shadow` with mode 0, although `write_files` saves it. With state in a bucket the run fails, and otherwise its download does.
 
 - **Found by** a model.
 - **How it showed.** A service that isn't root can't deliver a tree with a file or folder that its owner can't read, such as

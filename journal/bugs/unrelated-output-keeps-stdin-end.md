@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: The producer of `stdin()` is killed before the root. `resume` refuses the whole input if the run has acknowledged anything, started a `once` command or asked for an approval, even one that doesn't rest on that input.
 
 - **Found by** a model, reading its own fix.
 - **How it showed.** The producer of `stdin()` is killed before the root. `resume` refuses the whole input if the run has

@@ -1,6 +1,8 @@
 # unsealed-restore-repeats-once
 
 Status: open
+Part: 1
+Summary: A backup that is copied over the folder itself repeats a `once` command if an earlier release had left or queued the run, so that it has no seal, or if it was queued on a disk with no times of birth.
 
 - **Found by:** a model, from a gap that the fix of [old-backup-repeats-once](old-backup-repeats-once.md) left.
 - **How it shows:** A backup that is copied over the folder itself repeats a `once` command if an earlier release had left or queued

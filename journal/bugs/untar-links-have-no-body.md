@@ -1,6 +1,8 @@
 # untar-links-have-no-body
 
 Status: open
+Part: 3
+Summary: A `filter` or `batches` that parts a hard link from its file fails the run.
 
 - **Found by** a model, from the manual's caveats.
 - **How it showed.** A `filter` or `batches` that parts a hard link from its file fails the run.

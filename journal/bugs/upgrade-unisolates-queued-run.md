@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: 0.3.0 with --isolate accepts a run. If this release is then started without that option, it runs that team's program as root with no sandbox. Needs root and slirp4netns.
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** 0.3.0 with --isolate accepts a run, but has begun none with that option. If this release is then

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `tree` is read-only and `tree/out` is writable. With `--upload tree/src`, a service that isn't root fails to write `tree/out/f`, which `run` can. Needs root.
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** `tree` is read-only and `tree/out` is writable. With `--upload tree/src`, a service that isn't root fails

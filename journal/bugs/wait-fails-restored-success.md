@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: `submit --wait` has seen its run end, and its next request gets 503 while the database is restored to when the run was queued. It exits with 1, saying that somebody has resumed the run. Nobody has, and the run is `succeeded`. Needs nginx.
 
 - **Found by** a model.
 - **How it showed.** `submit --wait` has seen its run end, and its next request gets 503 while the database is restored to

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: Many small `write_files` wait for the command that lists their items. That is far fewer than the documented limit on waiting outputs, but the root passes `--memory`.
 
 - **Found by** a model.
 - **How it showed.** Many small `write_files` wait for the command that lists their items. That is far fewer than the

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: Each waiting sink holds a descriptor. With a limit of 1,024, an `each` of width 1,200 that saves a file in each item ends as `over_limit`, where it could just take longer.
 
 - **Found by** a model.
 - **How it showed.** Each waiting sink holds a descriptor. With a limit of 1,024, an `each` of width 1,200 that saves a file

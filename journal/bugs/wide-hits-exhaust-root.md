@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: In a wide `each`, every hit that waits for its turn keeps a thread, an open entry and a chunk on the root. The second run of a program passes --memory, or runs out of descriptors, where the first didn't.
 
 - **Found by** a model.
 - **How it showed.** In a wide `each`, every hit that waits for its turn keeps a thread, an open entry and a chunk on the

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: Two runs of 5,000 engines collapsed for a reason that wasn't traced. Try the most that one machine holds.
 
 - **Found by** a model.
 - **How it showed.** Two runs of 5,000 engines collapsed for a reason that wasn't traced. Try the most that one machine

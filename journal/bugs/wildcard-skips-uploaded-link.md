@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: `logs/b` is a link to `logs/old/b` by its absolute path, or to a folder that isn't uploaded. `run` reads through it for `logs/*/a.log`. After `--upload`, the glob leaves those files out, with exit 0 and no word.
 
 - **Found by** an independent tester of the clients and connectors.
 - **How it showed.** `logs/b` is a link to `logs/old/b` by its absolute path, or to a folder that isn't uploaded. `run` reads through it for `logs/*/a.log`. After `--upload`, the glob leaves those files out, with exit 0 and no word.

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: The machine of a deployment is paused, and a newer run of its group supersedes it and deploys. When the machine wakes, the old command acts before its guard stops it.
 
 - **Found by** a model.
 - **How it showed.** The machine of a deployment is paused, and a newer run of its group supersedes it and deploys. When the

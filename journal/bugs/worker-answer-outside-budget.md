@@ -2,6 +2,7 @@
 
 Status: open
 Part: 2
+Summary: Items and answers of a worker have 15 to 16 MB, which the manual allows, while other work fills the budget. The engine passes `--memory`.
 
 - **Found by** a model.
 - **How it showed.** Items and answers of a worker have 15 to 16 MB, which the manual allows, while other work fills the

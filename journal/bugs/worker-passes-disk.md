@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A worker's last item writes 30 MB under `disk: 10MiB`, with exit 0.
 
 - **Found by** a model.
 - **How it showed.** A worker's last item writes 30 MB under `disk: 10MiB`, with exit 0. Seen 3 of 3 times.

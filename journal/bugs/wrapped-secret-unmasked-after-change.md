@@ -2,6 +2,7 @@
 
 Status: open
 Part: 1
+Summary: After a `resume` with another value for a secret, a log can show the first value, if a saved output holds it in base64 with a line end inside, as plain `base64` writes it. Use `base64 -w0`.
 
 - **Found by** a model, testing the fix of noted-secret-in-plain-text.
 - **How it showed.** After a `resume` with another value for a secret, a log can show the first value, if a saved output holds it

@@ -2,6 +2,7 @@
 
 Status: open
 Part: 3
+Summary: A `resume` that the orchestrator refuses for its token gives up every frozen command. The next one, with the right token, can't thaw a healthy `once` command, and fails.
 
 - **Found by** a model.
 - **How it showed.** A `resume` that the orchestrator refuses for its token gives up every frozen command. The next one, with
