@@ -2,17 +2,15 @@
 
 Status: fixed
 
-**Found by** a model, testing the caches of 0.3.0.
+**Found by** a model, testing the caches of 0.3.0, and again in a release build of 0.4.0.
 
 **How it showed.** The scratch folder is on a tmpfs. An item edits a `shared` file through a memory map. Nothing
 notices, and later items read the edit.
 
-**Cause.** The check went by sizes, times and modes on every disk, and tmpfs doesn't date a write to a page that a read
-has mapped.
+**Cause.** tmpfs doesn't date a write to a page that a read has mapped. The first fix tried such a write on a file of its own.
+The optimiser made one instruction of that read and write, so a release build's probe answered wrongly.
 
-**Fix.** An engine tries such a write on a file of its own. If that moves no time, it also compares hashes after each
-command.
+**Fix.** Nothing is probed. Hashes are compared unless the disk is of a kind that is known to date every change. See
+[the rule for caches](../rule-caches.md).
 
-**Test.** `checks/cases/shared-edit-on-tmpfs-unnoticed`.
-
-**Cost.** On such a disk, each command is followed by a reading of all its shared files. Speed not measured.
+**Test.** `checks/cases/shared-edit-on-tmpfs-unnoticed`, on a release build.

@@ -17,36 +17,6 @@ pub fn dates_every_change(path: &Path) -> bool {
     false
 }
 
-/// Whether a write through a mapping moves a file's time in this folder, even if the page has been read first. It tries.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub fn dates_mapped_writes(folder: &Path) -> bool {
-    #[cfg(target_os = "linux")]
-    {
-        use std::os::fd::AsRawFd;
-        if dates_every_change(folder) {
-            return true;
-        }
-        let long_ago = std::time::SystemTime::UNIX_EPOCH;
-        let make =
-            |file: std::fs::File| crate::write_at(&file, 0, &[0]).and(file.set_modified(long_ago)).map(|()| file);
-        let Ok(file) = tempfile::tempfile_in(folder).and_then(make) else { return false };
-        let time = || file.metadata().and_then(|it| it.modified()).ok();
-        let (before, access) = (time(), libc::PROT_READ | libc::PROT_WRITE);
-        // SAFETY: the file has no name, so nothing can shorten it, and the one byte that is used has been written.
-        unsafe {
-            let page = libc::mmap(std::ptr::null_mut(), 1, access, libc::MAP_SHARED, file.as_raw_fd(), 0);
-            if page == libc::MAP_FAILED {
-                return false;
-            }
-            page.cast::<u8>().write_volatile(page.cast::<u8>().read_volatile() + 1);
-            libc::munmap(page, 1);
-        }
-        time() > before
-    }
-    #[cfg(not(target_os = "linux"))]
-    true
-}
-
 /// Whether it is certain that no process has this file open or mapped for writing. One that has can change it and move no
 /// time, since a write is dated as it begins. Only the file's owner and root can be certain.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]

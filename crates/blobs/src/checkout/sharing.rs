@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const OUTLINES: &str = "outlines";
-/// It is there only on a disk that doesn't date every write.
+/// It is there only on a disk that isn't known to date every write.
 const CONTENTS: &str = "contents";
 
 type Look = fn(&Path) -> io::Result<Stamp>;
@@ -24,7 +24,7 @@ fn outline(link: &Path) -> io::Result<Stamp> {
 impl Checkout {
     pub(super) fn note_outlines(&self) -> io::Result<()> {
         self.note(OUTLINES, outline)?;
-        if offshoot_os::dates_mapped_writes(&self.place) { Ok(()) } else { self.note(CONTENTS, Stamp::of_content) }
+        if offshoot_os::dates_every_change(&self.place) { Ok(()) } else { self.note(CONTENTS, Stamp::of_content) }
     }
 
     fn note(&self, list: &str, outline: Look) -> io::Result<()> {

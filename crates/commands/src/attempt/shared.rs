@@ -49,7 +49,7 @@ enum Entry {
     Folder(u32, i64),
     /// With its target and time.
     Link(Vec<u8>, i64),
-    /// With the hash of its content, on a disk that doesn't date every write.
+    /// With the hash of its content, on a disk that isn't known to date every write.
     File(Outline, Option<[u8; 32]>),
 }
 
@@ -125,7 +125,7 @@ impl Listed {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
-        let needs_hashes = !offshoot_os::dates_mapped_writes(root.parent().expect("it is in a folder"));
+        let needs_hashes = !offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
         let mut entries = BufWriter::new(File::create(&list)?);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(root.join(&folder))? {
