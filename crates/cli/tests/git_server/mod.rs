@@ -64,6 +64,8 @@ fn answer(folder: &Path, id: &str, login: &str, mut socket: TcpStream) -> std::i
         ("200 OK", b"content-length: 6\r\n\r\nlarge\n".into())
     } else if header("authorization") != format!("Basic {login}") {
         ("401 Unauthorized", b"www-authenticate: Basic realm=\"git\"\r\n\r\n".into())
+    } else if path.ends_with("/objects/batch") && folder.join("lfs-refuses").exists() {
+        ("403 Forbidden", b"\r\n".into())
     } else if path.ends_with("/objects/batch") {
         // A file of this name sends downloads elsewhere.
         let href = std::fs::read_to_string(folder.join("href")).unwrap_or(format!("http://{}/object", header("host")));

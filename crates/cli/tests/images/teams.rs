@@ -343,10 +343,10 @@ fn a_repository_leads_only_to_open_addresses() {
     for closed in ["http://127.0.0.1:$PORT/closed", "$HERE/served/app.git", "file://$HERE/served/app.git"] {
         assert_says("red", closed, 1, "this run is isolated");
     }
-    // The other team has no mirror yet.
+    // One team has a mirror, and the other has none.
     std::fs::write(teams.site.path("served/href"), teams.filled("http://127.0.0.1:$PORT/closed")).unwrap();
     assert_says("blue", &url, 1, "this run is isolated");
-    assert_says("red", &url, 0, "library\nlarge\n");
+    assert_says("red", &url, 1, "this run is isolated");
     assert_eq!(*teams.asked.lock().unwrap(), [""; 0]);
 }
 

@@ -8,6 +8,9 @@ const PROGRAM: &str = r#"treatment main(url: String, revision: String = "HEAD", 
 }"#;
 const LISTED: &str = "./.gitmodules 644\n./lib/name 644\n./link 777\n./run 755\n./version 644\n";
 
+/// The repository still answers, but only a mirror has this file.
+const LOSE_CONTENT: &str = r"cd lib.git; mv $(git rev-parse HEAD~:name | sed 's,..,.git/objects/&/,') ../lost";
+
 fn repositories() -> Folder {
     let folder = Folder::new();
     make_repositories(folder.root());
@@ -39,7 +42,7 @@ fn an_annotated_tags_id_gives_its_commit_also_from_the_mirror() {
     let folder = repositories();
     let tag = with_git(&folder.path("app.git"), "git rev-parse v1");
     let words = format!("url=app.git revision={} --scratch scratch --cache cache", tag.trim());
-    for change in [":", "mkdir away; mv *.git away"] {
+    for change in [":", LOSE_CONTENT] {
         with_git(folder.root(), change);
         assert_eq!(folder.run(PROGRAM, &words).text(), format!("{LISTED}1\nlibrary\n"), "{change}");
     }
@@ -93,16 +96,52 @@ fn a_branch_that_moves_is_one_commit_for_every_call_and_after_resume() {
 }
 
 #[test]
-fn a_mirror_serves_without_its_origin_and_damage_to_it_costs_only_time() {
+fn a_mirror_saves_a_fetch_and_damage_to_it_costs_only_time() {
     let folder = repositories();
     let commit = with_git(&folder.path("app.git"), "git rev-parse main");
     let words = format!("url=app.git revision={} --scratch scratch --cache cache", commit.trim());
     let damage = "find scratch -path '*/mirror-*/objects/*' -type f -exec sh -c 'rm -f $0; echo damaged > $0' {} ';'";
-    for change in [":", "mkdir away; mv *.git away", &format!("mv away/* .; {damage}"), ":"] {
+    for change in [":", LOSE_CONTENT, &format!("echo library | git -C lib.git hash-object -w --stdin; {damage}"), ":"] {
         with_git(folder.root(), change);
         assert_eq!(folder.run(PROGRAM, &words).text(), format!("{LISTED}2\nlibrary\n"), "{change}");
     }
     assert_eq!(mirrors(&folder), "2\n");
+}
+
+#[test]
+fn a_mirror_serves_no_commit_that_its_server_would_not_give() {
+    let folder = repositories();
+    let commit = with_git(&folder.path("app.git"), "git rev-parse main");
+    let words = format!("url=app.git revision={} --scratch scratch --cache cache", commit.trim());
+    folder.run(PROGRAM, &words);
+    for change in ["mv lib.git away", "git init -q lib.git"] {
+        with_git(folder.root(), change);
+        folder.start(PROGRAM, &words).ends("failed").assert_says("can't read the repository");
+    }
+    assert_eq!(mirrors(&folder), "2\n");
+}
+
+#[test]
+#[ignore = "needs git-lfs"]
+fn a_mirror_serves_only_a_login_that_the_servers_accept() {
+    let (folder, served) = (Folder::new(), repositories());
+    let url = serve_repositories(served.root(), "127.0.0.1");
+    let program = r#"treatment main(url: String, revision: String, token: Option<Secret>) {
+        sh("cat lib/name large.bin", files: read_git(url, revision, token: token)) | stdout()
+    }"#;
+    let commit = with_git(&served.path("app.git"), "git rev-parse main");
+    let words = format!("url={url}/app.git revision={} --scratch scratch --cache cache", commit.trim());
+    let read = |more: &str| folder.start(program, &format!("{words} {more}"));
+    folder.write("right", PASSWORD);
+    folder.write("wrong", "a-wrong-token");
+    assert_eq!(read("token=file:right --cache-scope main").succeeds().text(), "library\nlarge\n");
+    for login in ["", "token=file:wrong"] {
+        read(&format!("{login} --cache-scope fork --cache-from main")).ends("failed").assert_says("can't read");
+    }
+    served.write("lfs-refuses", "");
+    read("token=file:right --cache-scope main").ends("failed").assert_says("can't read");
+    with_git(served.root(), "rm lfs-refuses");
+    assert_eq!(read("token=file:right --cache-scope main").succeeds().text(), "library\nlarge\n");
 }
 
 #[test]

@@ -1,4 +1,6 @@
 //! Brings a commit into a mirror, with as little else as its server allows.
+//!
+//! The server is asked for it even if the mirror has it, since another run's login may have brought it there.
 
 use super::mirror::Mirror;
 use crate::error::{Context, Result};
@@ -26,15 +28,12 @@ pub fn commit(mirror: &Mirror, id: &str) -> Result<String> {
     }
     // A branch can't hold a tag.
     let [branch, asked] = ["heads", "asked"].map(|kind| format!("refs/{kind}/{}", &id[..REF_DIGITS]));
-    let holds_id = |name: &str| mirror.git(&["rev-parse", "--verify", name]).is_ok_and(|known| known.trim() == id);
-    let mut commit = id.to_owned();
-    if !holds_id(&branch) {
-        if !holds_id(&asked) {
-            fetch_into(mirror, id, &asked)?;
-        }
-        commit = mirror.git(&["rev-parse", "--verify", &format!("{id}^{{commit}}")])?.trim().into();
-        mirror.git(&["update-ref", &branch, &commit])?;
+    let holds_id = || mirror.git(&["rev-parse", "--verify", &asked]).is_ok_and(|known| known.trim() == id);
+    if !(mirror.is_granted && holds_id()) {
+        fetch_into(mirror, id, &asked)?;
     }
+    let commit = mirror.git(&["rev-parse", "--verify", &format!("{id}^{{commit}}")])?.trim().to_owned();
+    mirror.git(&["update-ref", &branch, &commit])?;
     // Git LFS reads its `.lfsconfig` there.
     mirror.git(&["symbolic-ref", "HEAD", &branch]).map(|_| commit)
 }

@@ -1,12 +1,16 @@
 //! Has a checkout bring its LFS files. `git-lfs` is needed only by a commit that has some.
 //!
 //! It would follow a server to any address. So for an isolated run the files are fetched here, and it only copies them.
+//!
+//! An LFS server has logins of its own. So it is asked for one of the commit's files even if the mirror has them all, and
+//! the mirror keeps only one server's.
 
 use super::mirror::Mirror;
 use super::remote::Login;
 use crate::confinement;
 use crate::error::{Context, Result};
 use crate::remote::web;
+use offshoot_filetree::remove_tree;
 use reqwest::{Method, RequestBuilder, Url};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -17,6 +21,8 @@ use std::path::PathBuf;
 const MEDIA_TYPE: &str = "application/vnd.git-lfs+json";
 const BATCH_OBJECTS: usize = 100;
 const ANSWER_BYTES_MAX: u64 = 1 << 20;
+/// `git-lfs` starts again if it lacks any less.
+const RESUMED_BYTES: u64 = 2;
 /// No request can be made to it.
 const NO_SERVER: &str = "lfs.url=https://lfs.invalid";
 
@@ -42,13 +48,24 @@ struct Download {
     header: Option<BTreeMap<String, String>>,
 }
 
-/// Gives the settings for the checkout.
-pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Vec<String>> {
+pub struct Prepared {
+    /// For the checkout.
+    pub settings: Vec<String>,
+    /// The checkout counts only if the server has put this file back.
+    pub withheld: Option<PathBuf>,
+}
+
+pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Prepared> {
     // A checkout looks only at a kept file's size. This sets damaged ones aside, and fails for any that is missing.
     let verify =
         || mirror.git(&["-c", "lfs.fetchinclude=", "-c", "lfs.fetchexclude=", "lfs", "fsck", "--objects", commit]);
+    forget_other_server(mirror, commit)?;
+    let mut withheld = None;
     if mirror.folder.join("lfs/objects").exists() {
         _ = verify();
+        if !mirror.is_granted {
+            withheld = withhold_one(mirror, commit)?;
+        }
     }
     let mut settings =
         Vec::from(["filter.lfs.process=git-lfs filter-process", "filter.lfs.required=true"].map(String::from));
@@ -61,7 +78,44 @@ pub fn prepare(mirror: &Mirror, commit: &str) -> Result<Vec<String>> {
             verify()?;
         }
     }
-    Ok(settings)
+    Ok(Prepared { settings, withheld })
+}
+
+/// The commit's `.lfsconfig` says which server it has.
+fn forget_other_server(mirror: &Mirror, commit: &str) -> Result<()> {
+    let (settings, note) = (mirror.git(&["ls-tree", commit, ".lfsconfig"])?, mirror.folder.join("lfs-settings"));
+    if fs::read_to_string(&note).is_ok_and(|noted| noted == settings) {
+        return Ok(());
+    }
+    remove_tree(&mirror.folder.join("lfs")).and_then(|()| fs::write(note, settings)).cant("write in", mirror.folder)
+}
+
+/// Makes the smallest of the commit's files a download that broke off just before its end, which `git-lfs` takes up again.
+fn withhold_one(mirror: &Mirror, commit: &str) -> Result<Option<PathBuf>> {
+    let mut smallest = None;
+    for_each_object(mirror, commit, |id, size| {
+        let kept = place(mirror, id).exists().then(|| (size, id.to_owned()));
+        smallest = smallest.take().into_iter().chain(kept).min();
+        Ok(())
+    })?;
+    let Some((size, id)) = smallest else { return Ok(None) };
+    let part = mirror.folder.join(format!("lfs/incomplete/{id}.part"));
+    let moved = fs::create_dir_all(part.with_file_name("")).and_then(|()| fs::rename(place(mirror, &id), &part));
+    let cut = moved.and_then(|()| File::options().write(true).open(&part)?.set_len(size.saturating_sub(RESUMED_BYTES)));
+    cut.cant("write in", mirror.folder).map(|()| Some(place(mirror, &id)))
+}
+
+/// Gives the id and size of each of the commit's files that isn't empty.
+fn for_each_object(mirror: &Mirror, commit: &str, mut visit: impl FnMut(&str, u64) -> Result<()>) -> Result<()> {
+    let mut size = 0;
+    for line in mirror.git_list(&["lfs", "ls-files", "--debug", commit])?.split(b'\n') {
+        match String::from_utf8_lossy(&line.cant("read", mirror.scratch)?).trim().rsplit_once(' ') {
+            Some(("size:", bytes)) => size = bytes.parse().unwrap_or(0),
+            Some(("oid: sha256", id)) if super::remote::is_commit_id(id) && size > 0 => visit(id, size)?,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn place(mirror: &Mirror, id: &str) -> PathBuf {
@@ -72,19 +126,13 @@ fn fetch_missing(mirror: &Mirror, commit: &str) -> Result<()> {
     let named = mirror.git(&["config", "--no-includes", &format!("--blob={commit}:.lfsconfig"), "lfs.url"]);
     let usual = format!("{}.git/info/lfs", mirror.remote.url.trim_end_matches('/').trim_end_matches(".git"));
     let url = format!("{}/objects/batch", named.unwrap_or(usual).trim().trim_end_matches('/'));
-    let (mut missing, mut size) = (BTreeMap::new(), 0);
-    for line in mirror.git_list(&["lfs", "ls-files", "--debug", commit])?.split(b'\n') {
-        match String::from_utf8_lossy(&line.cant("read", mirror.scratch)?).trim().rsplit_once(' ') {
-            Some(("size:", bytes)) => size = bytes.parse().unwrap_or(0),
-            Some(("oid: sha256", id)) if super::remote::is_commit_id(id) && size > 0 && !place(mirror, id).exists() => {
-                missing.insert(id.to_owned(), size);
-            }
-            _ => {}
+    let mut missing = BTreeMap::new();
+    for_each_object(mirror, commit, |id, size| {
+        if !place(mirror, id).exists() {
+            missing.insert(id.to_owned(), size);
         }
-        if missing.len() == BATCH_OBJECTS {
-            fetch(mirror, &url, std::mem::take(&mut missing))?;
-        }
-    }
+        if missing.len() == BATCH_OBJECTS { fetch(mirror, &url, std::mem::take(&mut missing)) } else { Ok(()) }
+    })?;
     if missing.is_empty() { Ok(()) } else { fetch(mirror, &url, missing) }
 }
 

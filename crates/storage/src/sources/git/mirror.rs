@@ -1,6 +1,7 @@
 //! A bare repository with the commits that runs on this machine have read, and their LFS files.
 //!
 //! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
+//! It saves only bytes: it serves nothing until the servers have accepted this run's own login.
 
 use super::remote::{Remote, is_commit_id, with_retries};
 use super::{fetch, lfs};
@@ -10,7 +11,7 @@ use offshoot_filetree::remove_tree;
 use offshoot_graph::FileTime;
 use offshoot_os::path_from_bytes;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -22,6 +23,9 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(15);
 
 /// Calls for one repository wait for each other, or all but one would fetch it anew.
 static TURNS: Mutex<BTreeMap<u64, Arc<Mutex<Patience>>>> = Mutex::new(BTreeMap::new());
+
+/// The commits that servers have given this root, each hashed with its repository and login.
+static GRANTED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 /// How long the next call waits for another run. Once a wait has been in vain, none does until the mirror is found free.
 struct Patience(Duration);
@@ -49,6 +53,8 @@ pub struct Mirror<'a> {
     pub remote: &'a Remote,
     pub folder: &'a Path,
     pub scratch: &'a Path,
+    /// Whether this root has had the commit, and its LFS files, with this login.
+    pub is_granted: bool,
 }
 
 /// Makes `tree`, in which each submodule is an empty folder. If the kept mirror fails, new ones are tried.
@@ -63,14 +69,17 @@ pub fn check_out(
     let turn = TURNS.lock().entry(key).or_insert_with(|| Mutex::new(Patience(TURN_WAIT_MAX)).into()).clone();
     let mut patience = turn.lock();
     let _turn_on_host = patience.await_turn(store, key);
-    let afresh = || {
-        let folder = tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?;
-        Mirror { remote, folder: folder.path(), scratch }.check_out(commit, tree)
+    let grant = key_of(&(&remote.url, commit, remote.login.as_ref().map(|it| (&it.user, &it.password))));
+    let is_granted = GRANTED.lock().contains(&grant);
+    let use_folder = |folder: &Path| {
+        let found = Mirror { remote, folder, scratch, is_granted }.check_out(commit, tree);
+        found.inspect(|_| _ = GRANTED.lock().insert(grant))
     };
+    let afresh = || use_folder(tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?.path());
     let Some(folder) = store.take_mirror(key) else { return with_retries(afresh) };
     let mut has_failed = false;
     let last = with_retries(|| match has_failed {
-        false => Mirror { remote, folder: &folder, scratch }.check_out(commit, tree).inspect_err(|_| has_failed = true),
+        false => use_folder(&folder).inspect_err(|_| has_failed = true),
         true => afresh(),
     });
     match has_failed && last.is_ok() {
@@ -107,12 +116,12 @@ impl Mirror<'_> {
 
     fn check_out(&self, id: &str, tree: &Path) -> Result<Commit> {
         let commit = &fetch::commit(self, id)?;
-        let (index, lfs_settings) = (self.scratch.join("index"), lfs::prepare(self, commit)?);
+        let (index, lfs) = (self.scratch.join("index"), lfs::prepare(self, commit)?);
         _ = fs::remove_file(&index);
         remove_tree(tree).and_then(|()| fs::create_dir(tree)).cant("make", tree)?;
         let mut git = self.remote.git(self.folder);
         git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", index).current_dir(tree);
-        git.args(lfs_settings.iter().flat_map(|setting| ["-c", setting]));
+        git.args(lfs.settings.iter().flat_map(|setting| ["-c", setting]));
         self.remote.run(git.args([
             "read-tree",
             "-u",
@@ -121,6 +130,9 @@ impl Mirror<'_> {
             "--no-sparse-checkout",
             commit,
         ]))?;
+        if lfs.withheld.is_some_and(|file| !file.exists()) {
+            return self.remote.refuse("its LFS server wasn't asked for a file of the mirror");
+        }
         let seconds = self.git(&["log", "-1", "--no-show-signature", "--format=%ct", commit, "--"])?;
         let time = seconds.trim().parse().unwrap_or(0_i64).saturating_mul(1_000_000_000);
         Ok(Commit { time, submodules: self.submodules(commit)? })
