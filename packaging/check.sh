@@ -1,15 +1,33 @@
 #!/usr/bin/env bash
-# Installs the last commit with cargo, from the tarball and from the Debian package, all in a temporary folder, and runs
-# programs/tree.flow with each. Its arguments go to `cargo install`: `--debug` makes it quicker.
+# Installs the last commit with cargo, from the tarball and from the Debian package, and runs programs/tree.flow with each.
+#
+#     packaging/check.sh                      All of it, in a temporary folder.
+#     packaging/check.sh --install-only       Only cargo's install, unoptimized, in target/installed.
+#     packaging/check.sh --installed BINARY   The rest, with that install, and with packages of BINARY.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
+installed=$repository/target/installed
+binary=$(realpath -e "${2:-.}")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
 
-cargo install --quiet --locked --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)" \
-    --root cargo "$@" offshoot
-"$repository/packaging/build.sh" packages cargo/bin/offshoot
+install() {
+    cargo install --quiet --locked --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)" "$@" offshoot
+}
+
+case $#:${1:-} in
+    0:)
+        install --root cargo
+        binary=cargo/bin/offshoot ;;
+    1:--install-only)
+        install --force --debug --root "$installed" --target-dir "$installed/build" \
+            --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'
+        exit ;;
+    2:--installed) ln -s "$installed" cargo ;;
+    *) echo "Usage: packaging/check.sh [--install-only | --installed BINARY]" >&2; exit 2 ;;
+esac
+"$repository/packaging/build.sh" packages "$binary"
 mkdir tarball
 tar -C tarball --strip-components 1 -xzf packages/*.tar.gz
 apt-get install --simulate --quiet=2 "$work"/packages/*.deb > /dev/null

@@ -37,7 +37,6 @@ def main() -> int:
     parser.add_argument(
         "--weed", nargs="?", const="weed", type=Path, help="with --upgrade: keep half of the runs in SeaweedFS"
     )
-    parser.add_argument("--build-only", action="store_true", help="with --upgrade: build that release, and stop")
     parser.add_argument("--claims", action="store_true", help="list the claims")
     parser.add_argument("--self-test", action="store_true", help="show that each checker can fail")
     arguments = parser.parse_args()
@@ -48,11 +47,6 @@ def main() -> int:
         return 0
     if arguments.self_test:
         return 0 if self_test() else 1
-    if arguments.build_only:
-        if not arguments.upgrade:
-            parser.error("--build-only needs --upgrade")
-        print(upgrade.build_release(HERE.parents[1], arguments.upgrade))
-        return 0
     if arguments.runs < 1 or arguments.jobs < 1:
         parser.error("--runs and --jobs must be at least 1")
     if not arguments.binary.is_file():

@@ -1,10 +1,8 @@
 """Runs that an earlier release starts and today's binary finishes."""
 
-import io
 import os
 import re
 import subprocess
-import tarfile
 from pathlib import Path
 from random import Random
 
@@ -50,15 +48,8 @@ _CUES = [None, "output_acknowledged", "output_acknowledged", "engine_finished"]
 
 
 def build_release(repository: Path, commit: str) -> Path:
-    """Builds the released commit, once, under `target`."""
-    folder = repository / "target" / f"released-{commit}"
-    binary = folder / "target/debug/offshoot"
-    if not binary.exists():
-        sources = subprocess.check_output(["git", "archive", commit], cwd=repository)
-        with tarfile.open(fileobj=io.BytesIO(sources)) as archive:
-            archive.extractall(folder, filter="data")
-        subprocess.run(["cargo", "build", "--locked", "-p", "offshoot", "--target-dir=target"], cwd=folder, check=True)
-    return binary
+    """Builds the released commit, unless this machine has done so before."""
+    return Path(subprocess.check_output([repository / "checks/released", commit], text=True).strip())
 
 
 class UpgradeSession(Session):

@@ -2,8 +2,9 @@
 
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
-/// Below those of outgoing connections, one of which could take a port before its server has bound it.
-const PORTS: std::ops::Range<u16> = 10_000..20_000;
+/// Below those of outgoing connections, one of which could take a port before its server has bound it. SeaweedFS names
+/// sockets in `/tmp` after its ports, so these are also above those of `checks/cases`, and below those of `checks/history`.
+const PORTS: std::ops::Range<u16> = 15_100..20_000;
 
 /// A free TCP port that no other test gets while this process lives. The UDP port of that number is the lock.
 pub fn reserve() -> u16 {

@@ -1,0 +1,38 @@
+"""Declares a job for each ignored Rust test: those that need root, a server or gigabytes."""
+
+import json
+import shlex
+import subprocess
+
+# These wait for the quiet phase, and take this many of its slots.
+QUIET = {
+    # Hundreds of engines, or many syncs. The tree's pools don't fill if their root is starved.
+    "tree_uses_80_engines": 8,
+    "limits::memory::a_storm": 8,
+    "limits::items::saved_items": 2,
+    # `strace` stops these at every system call, under the same lock of the kernel that other tests' forks take.
+    "faults::system_calls": 1,
+    "writes_and_syncs_slower_than_the_lease": 1,
+}
+NEEDS = {"windows::": "windows", "browser": "page"}
+
+LIST = "cargo nextest list --workspace --locked --run-ignored only --message-format json"
+names = []
+for suite in json.loads(subprocess.check_output(LIST.split()))["rust-suites"].values():
+    for test, facts in suite["testcases"].items():
+        if facts["filter-match"]["status"] != "matches":
+            continue
+        names.append(test)
+        slots = next((slots for part, slots in QUIET.items() if part in test), 0)
+        words = [
+            f"ignored/{suite['binary-id'].removeprefix('offshoot::')}/{test}",
+            *(["--phase=quiet", f"--slots={slots}"] if slots else ["--phase=test"]),
+            *["--seconds-max=600", "--prints=test result: ok. 1 passed"],
+            *["--needs", "tools", *(job for part, job in NEEDS.items() if part in test)],
+            *["--", ".ci/own-processes", "env", f"--chdir={suite['cwd']}", f"CARGO_PKG_NAME={suite['package-name']}"],
+            *[f"CARGO_MANIFEST_DIR={suite['cwd']}", suite["binary-path"], "--exact", "--ignored", "--nocapture", test],
+        ]
+        print(shlex.join(words))
+
+if stale := [part for part in (*QUIET, *NEEDS) if not any(part in name for name in names)]:
+    raise SystemExit(f"No ignored test has a name with {stale}")
