@@ -3,32 +3,48 @@
 use offshoot_sim::generate::Generated;
 use offshoot_sim::{Check, Hazard, Options, Plant, Tally, simulate};
 use std::cell::RefCell;
+use std::ops::Range;
 
 const SEEDS: u64 = 2000;
 const MANGLED_SEEDS: u64 = 200;
 /// A planted bug must show within this many seeds.
 const PLANTED_SEEDS: u64 = 1000;
+/// For one test's seeds. Several such tests run at once.
+const THREADS: u64 = 4;
 
-/// Names the seed if the core panics.
-struct Running(u64);
+/// Names the seed, and the options of `offshoot-sim` that replay it, if it fails or the core panics.
+struct Running<'a>(u64, &'a str);
 
-impl Drop for Running {
+impl Drop for Running<'_> {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("replay with: cargo run --release -p offshoot-sim -- --seed {} --trace", self.0);
+            eprintln!("replay with: cargo run --release -p offshoot-sim -- --trace --seed {} {}", self.0, self.1);
         }
     }
 }
 
+/// Gives the sum of the seeds' tallies.
+fn assert_all_pass(seeds: Range<u64>, options: &Options, replay: &str) -> Tally {
+    let pass = |seed| {
+        let _running = Running(seed, replay);
+        let verdict = simulate(seed, options, None);
+        assert_eq!(verdict.failure, None);
+        verdict.tally
+    };
+    let share = |thread| Vec::from_iter(seeds.clone().filter(|seed| seed % THREADS == thread).flat_map(pass));
+    let mut sum = Tally::new();
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|thread| scope.spawn(move || share(thread))));
+        for (event, count) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
+            *sum.entry(event).or_default() += count;
+        }
+    });
+    sum
+}
+
 #[test]
 fn every_promise_holds_while_faults_hit() {
-    let (options, mut tally) = (Options::default(), Tally::new());
-    for seed in 0..SEEDS {
-        let _running = Running(seed);
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None);
-        tally.extend(verdict.tally);
-    }
+    let tally = assert_all_pass(0..SEEDS, &Options::default(), "");
     let recoveries = ["engines lost", "engines orphaned", "commands started again", "resumes", "pages written"];
     for event in recoveries.into_iter().chain(["requests granted", "ended as NoEngine", "ended as Cancelled"]) {
         assert!(tally.contains_key(event), "no seed reached `{event}`");
@@ -63,41 +79,29 @@ let size = "{t.ok}" | bytes() | write("o/{f.path}"); exec(["dep{f.path}", "prelu
 fn they_hold_in_small_programs() {
     let mut options = Options::default();
     options.recipe.steps_max = 6;
-    for seed in 0..SEEDS {
-        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --size 6");
-    }
+    assert_all_pass(0..SEEDS, &options, "--size 6");
 }
 
 #[test]
 fn they_hold_with_a_cache_that_hits_and_loses_entries() {
-    let (mut options, mut tally) = (Options::default(), Tally::new());
+    let mut options = Options::default();
     options.recipe.cached_percent = 70;
-    for seed in 0..SEEDS / 2 {
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None, "replay with --seed {seed} --cached 70");
-        tally.extend(verdict.tally);
-    }
+    let tally = assert_all_pass(0..SEEDS / 2, &options, "--cached 70");
     assert!(tally.contains_key("cache hits") && tally.contains_key("cache entries lost while read"));
 }
 
 #[test]
 fn they_hold_when_runs_reuse_earlier_ones() {
-    let (options, mut hits) = (Options { reuses: true, ..Options::default() }, 0);
-    for seed in 0..SEEDS / 4 {
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None, "replay with --seed {seed} --reuse");
-        hits += verdict.tally.get("cache hits").unwrap_or(&0);
-    }
-    assert!(hits > 0);
+    let options = Options { reuses: true, ..Options::default() };
+    let tally = assert_all_pass(0..SEEDS / 4, &options, "--reuse");
+    assert!(tally["cache hits"] > 0);
 }
 
 #[test]
 fn they_hold_when_commands_share_a_world_outside() {
     let mut options = Options::default();
     options.recipe.has_followers = true;
-    for seed in 0..SEEDS {
-        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --followers");
-    }
+    assert_all_pass(0..SEEDS, &options, "--followers");
 }
 
 #[test]
@@ -108,7 +112,7 @@ fn a_seed_replays_exactly() {
         (lines.into_inner(), verdict)
     };
     for seed in 0..40 {
-        let _running = Running(seed);
+        let _running = Running(seed, "");
         let (lines, verdict) = trace_of(seed);
         assert!(lines.iter().any(|line| line.contains("#0 > ")));
         assert_eq!(verdict, simulate(seed, &Options::default(), None), "tracing changed the run");
@@ -167,12 +171,8 @@ fn dormancy() -> Options {
 
 #[test]
 fn every_promise_holds_while_commands_lie_dormant() {
-    let (options, mut tally) = (dormancy(), Tally::new());
-    for seed in 0..SEEDS {
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --followers --dormancy");
-        tally.extend(verdict.tally);
-    }
+    let options = dormancy();
+    let tally = assert_all_pass(0..SEEDS, &options, "--size 8 --followers --dormancy");
     for event in [
         "commands thawed",
         "results of dormant commands given",
@@ -204,9 +204,7 @@ fn dormancy_below_a_parent() -> Options {
 #[test]
 fn they_hold_when_most_commands_are_thawed() {
     let options = dormancy_below_a_parent();
-    for seed in 0..SEEDS / 5 {
-        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
-    }
+    assert_all_pass(0..SEEDS / 5, &options, "# with this test's program");
 }
 
 #[test]
@@ -222,13 +220,9 @@ fn they_hold_when_once_and_live_commands_are_thawed() {
   parent | append("{out}/a")
 }
 "#;
-    let (options, mut thaws) = (Options { program: Some(Generated::written(program)), ..dormancy() }, 0);
-    for seed in 0..SEEDS / 20 {
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None, "seed {seed}");
-        thaws += verdict.tally.get("commands thawed").unwrap_or(&0);
-    }
-    assert!(thaws > 0);
+    let options = Options { program: Some(Generated::written(program)), ..dormancy() };
+    let tally = assert_all_pass(0..SEEDS / 20, &options, "# with this test's program");
+    assert!(tally["commands thawed"] > 0);
 }
 
 #[test]
@@ -242,9 +236,7 @@ fn an_engine_that_is_given_back_is_not_woken_into_the_same_place() {
 #[test]
 fn a_mangled_message_crashes_nothing_while_commands_lie_dormant() {
     let options = Options { mangled_runs: 8, ..dormancy_below_a_parent() };
-    for seed in 0..50 {
-        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
-    }
+    assert_all_pass(0..50, &options, "# with this test's program");
 }
 
 #[test]
@@ -300,13 +292,10 @@ fn a_thaw_on_equal_bytes_from_another_attempt_is_caught() {
 
 #[test]
 fn a_mangled_message_crashes_nothing_and_one_that_is_refused_costs_only_time() {
-    let (mut options, mut refused) = (Options { mangled_runs: 8, ..Options::default() }, 0);
+    let mut options = Options { mangled_runs: 8, ..Options::default() };
     options.recipe.steps_max = 8;
-    for seed in 0..MANGLED_SEEDS {
-        let verdict = simulate(seed, &options, None);
-        assert_eq!(verdict.failure, None, "replay with --seed {seed} --size 8 --mangle 8");
-        refused += verdict.tally.get("lies refused").unwrap_or(&0);
-    }
+    let tally = assert_all_pass(0..MANGLED_SEEDS, &options, "--size 8 --mangle 8");
+    let refused = tally["lies refused"];
     assert!(refused > MANGLED_SEEDS, "only {refused} were refused");
 }
 
@@ -318,9 +307,7 @@ fn a_run_that_stays_busy_for_ever_is_caught() {
 #[test]
 fn stream_data_may_arrive_in_any_order() {
     let options = Options { overtaking: true, ..Options::default() };
-    for seed in 0..SEEDS / 10 {
-        assert_eq!(simulate(seed, &options, None).failure, None, "replay with --seed {seed} --overtaking");
-    }
+    assert_all_pass(0..SEEDS / 10, &options, "--overtaking");
 }
 
 #[test]
