@@ -3,8 +3,11 @@
 import re
 
 _COMMAND = r"\b(sh|exec|steps)\("
-_SINK = r"\b(write|append|write_files|stdout)\("
+_SINK = r"\b(write|append|write_files|publish|stdout)\("
 _TWO_COMMANDS = f"{_COMMAND}.*{_COMMAND}"
+_SINKS_RESULT = rf"(\blet \w+ =|\beach\(|\bafter:)[^\n]*{_SINK}|{_SINK}[^\n]*\n +\}}"
+# The start of a script, as far as any place in it.
+_IN_SCRIPT = r"""(\bsh\(|: )(?P<quote>'''|")(?:(?!(?P=quote)).)*"""
 
 # By the last release that had the old meaning, oldest first: each change's name, and patterns that must all be found.
 _CHANGED_AFTER = {
@@ -12,7 +15,7 @@ _CHANGED_AFTER = {
         "scripts": [r"\b(sh|steps)\("],
         "streams of files": [r"\b(read_files|file|chunks|content_chunks|untar)\(|\.files\b"],
         "`gzip`": [r"\bgzip\("],
-        "a sink's result": [rf"(\blet \w+ =|\beach\()[^\n]*{_SINK}|{_SINK}[^\n]*\n +\}}"],
+        "a sink's result": [_SINKS_RESULT],
         "an `each` of commands that may be read in part": [
             r"\beach\(",
             _COMMAND,
@@ -21,34 +24,41 @@ _CHANGED_AFTER = {
         "a step after `&&`, `||` or `??`": [r"&&|\|\||\?\?"],
     },
     "7c2986b": {
-        "globs": [r"\bread_files\(|\b(keep|keep_optional|emit):"],
-        "`tar` or `untar`": [r"\b(un)?tar\("],
+        "`read_files` or `write_files`": [r"\b(read|write)_files\("],
         "`parse_json`": [r"\bparse_json\b"],
-        "`s3://` paths": ["s3://"],
-        "`try` or `stop_early`": [r"\btry \{|\bstop_early:"],
-        "`<(...)` or `>(...)` in a script": [r"<\(|[ =]>\("],
         "an unread value that could fail": [r"\b(to_int|unwrap)\("],
-        "commands beside `stdin()`, `live` or `once`": [r"\bstdin\(|\b(live|once):", rf"\bstdin\(|{_TWO_COMMANDS}"],
-        "the cache or `--reuse`": [r"\bcache(_folders)?:|--reuse"],
+        "commands beside `live` or `once`": [r"\b(live|once):", _TWO_COMMANDS],
     },
     "c1bc4a6": {
-        "`emit`": [r"\bemit:"],
-        "`s3://` paths together with `on` and a sink": ["s3://", r"\bon \w", _SINK],
         "`image`": [r"\bimage\s*:"],
         "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
         "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
-        "`parse_csv`": [r"\bparse_csv\b"],
-        "an `each` with `after`": [r"\bafter: \w+ =>"],
-        "a command with an input inside a `try`, beside `stdin()` or `live`": [r"\btry \{", r"\bstdin\(|\blive:"],
+        "`read_files` or `read_git` beside commands and `on`": [r"\bread_(files|git)\(", _COMMAND, r"\bon \w"],
+        "`read` beside `skip`": [r"\bread\(", r"\bskip\("],
+        "an `each` beside `live`": [r"\beach\(", r"\blive:"],
     },
     "25e31cf": {
-        "exclusions beside both `keep` and `keep_optional`": ["!", r"\bkeep:", r"\bkeep_optional:"],
-        "an `approval` that waits for a `repeatable` command": [r"\bapproval\(", r"\brepeatable:"],
-        "an `each` with `after` whose items pass an outer source on": [r"\bafter: \w+ =>", r"\bread_(files|git)\("],
+        "`untar`, `inside` or `parse_csv`": [r"\b(untar|inside|parse_csv)\b"],
+        "`approval`": [r"\bapproval\("],
+        "`mounted`": [r"\bmounted:"],
         "`steps` with an input": [r"\| steps\("],
-        "a script's `wait` for several programs": [r"(\n *|[;&] )wait\b(?! \$!)"],
-        "a script's reader that may stop early": [r" \| (while )?(head|cmp|read|grep -\w*[qm])\b(?!\()"],
-        "a script's substitution whose failure was ignored": [r"<\(|[ =]>\(|=[^\n]*\$\([^()]*\)[\" ]*[^\" ;&|)}#\n']"],
+        "an unused value that could fail": [r"\b(to_int|unwrap)\("],
+        "a source beside a sink's result": [r"\bread(_files|_git)?\(", _SINKS_RESULT],
+    },
+    "616db0ab": {
+        "a script with a pipeline, a job or a substitution that may hide a failure": [
+            _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|=[^\n]*\$\((?!\())"
+        ],
+        "`after`": [r"after\s*:"],
+        "`try`, `keep_going` or `stop_early`": [r"\btry \{|\b(keep_going|stop_early):"],
+        "`gunzip`, `unzstd` or `tar`": [r"\b(gunzip|unzstd|tar)\("],
+        "the cache or `--reuse`": [r"\b(cache|cache_folders|dependency_folders):|--reuse"],
+        "`keep`, `keep_optional` or `emit`": [r"\b(keep|keep_optional|emit):"],
+        "secrets": [r"\bSecret\b"],
+        "`repeatable`": [r"\brepeatable:"],
+        "`stdin()`": [r"\bstdin\("],
+        "`s3://` paths": ["s3://"],
+        "`checkpoint`": [r"\bcheckpoint(_files)?:"],
     },
 }
 
@@ -65,7 +75,9 @@ def used(release: str, text: str) -> set[str]:
 
 
 def named_in(refusal: str) -> set[str]:
-    """An old `emit` no longer compiles, so the product needs no list for it."""
+    """An old `emit` or `checkpoint` no longer compiles, so the product needs no list for it."""
     if "`emit` needs `emit_when`" in refusal:
-        return {"`emit`"}
+        return {"`keep`, `keep_optional` or `emit`"}
+    if "is no longer valid" in refusal and "`checkpoint_files`" in refusal:
+        return {"`checkpoint`"}
     return {name for names in re.findall("what has changed since: (.*)", refusal) for name in names.split("; ")}

@@ -7,5 +7,5 @@ Status: fixed
   nothing to do with the approval. `cancel` doesn't run its `finally` either.
 - **Cause.** The list of changes asked only whether the program has both.
 - **Fix.** The compiler says whether an approval waits for a `repeatable` command, by the rule that it has for new runs.
-- **Test.** `checks/cases/old-approval-run-refused-needlessly`.
+- **Test.** None. Since [the rule for older releases](../rule-older-releases.md), every such run is left to its release.
 - **Cost.** None known.

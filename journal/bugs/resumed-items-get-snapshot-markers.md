@@ -7,5 +7,5 @@ Status: fixed
   that earlier items passed on. Exit 0.
 - **Cause.** A run of 0.3.0 kept its snapshots, since its saved results may hold their markers.
 - **Fix.** `resume` refuses such a run if its items may pass an outer source on.
-- **Test.** `checks/cases/resumed-items-get-snapshot-markers`.
+- **Test.** `checks/history --upgrade`. Since [the rule for older releases](../rule-older-releases.md), any run with `after` is refused.
 - **Cost.** Such a run must be started anew, even if its source is small.

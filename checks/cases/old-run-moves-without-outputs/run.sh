@@ -7,7 +7,7 @@ for sink in write append; do
     cat > p.flow <<FLOW
 treatment main() {
     let app = bytes("app") | $sink("out/app")
-    sh("test -e $W/go", after: [app])
+    sh("test -e $W/go", env: { SAVED: "{app}" })
 }
 FLOW
     resume() { (cd disk && "$OFFSHOOT" resume -q "s3://test/$sink" 2> ../said); }

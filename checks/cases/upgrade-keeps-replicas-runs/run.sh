@@ -1,6 +1,6 @@
 #!/bin/bash
 # Two replicas, an orchestrator and a host of 0.3.0 are upgraded with runs of every kind in PostgreSQL and a bucket: once
-# one process at a time with --releases, and once all together without, so that the new program carries on the old runs.
+# one process at a time, and once all together. --releases finishes the old runs.
 . "$(dirname "$0")/../lib.sh"
 OLD=${OFFSHOOT_25E31CF:-}; [ -x "$OLD" ] || { echo "OFFSHOOT_25E31CF must name offshoot 0.3.0"; exit 99; }
 export OFFSHOOT_SERVICE_TOKEN=0123456789abcdef0123456789abcdef
@@ -69,7 +69,7 @@ stop_root() {  # RUN
 }
 
 trial() {  # MODE FIRST_PORT
-    mode=$1 base=$2 a=$(($2 + 2)) b=$(($2 + 3)) keeps= PIDS=; [ "$mode" = together ] || keeps=yes
+    mode=$1 base=$2 a=$(($2 + 2)) b=$(($2 + 3)) keeps=yes PIDS=
     trap 'kill -9 $PIDS 2> /dev/null' EXIT
     declare -A id pid; mkdir "$mode"; cd "$mode"; head -c 1500000 /dev/urandom > source
 
@@ -126,10 +126,8 @@ trial() {  # MODE FIRST_PORT
     if [ "$mode" = rolling ]; then
         expect "the starts of the once command" start "$(cat once)"
         expect "its output" "$(seq 2000 | sha256sum)" "$(api $b "runs/${id[once]}/stdout" | sha256sum)"
-        expect "the runs that changed their release" "" "$(grep -h 'changes its release' serve*.log)"
-    else
-        expect "the count of runs that changed their release" 4 "$(grep -ho 'run .* changes its release' serve*.log | sort -u | wc -l)"
     fi
+    expect "the runs that changed their release" "" "$(grep -h 'changes its release' serve*.log)"
 }
 
 bg trial rolling 7400; rolling=$LAST

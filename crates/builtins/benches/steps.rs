@@ -36,7 +36,6 @@ impl Bench {
         let name = case.label.split(' ').next().unwrap();
         let mut treatment = (self.registry.get(name).unwrap().start)(Start {
             name,
-            release: Default::default(),
             path: &[],
             args: case.args,
             lambdas: case.lambdas,

@@ -118,9 +118,7 @@ impl Prepared {
                 crate::shell_word(state)
             )));
         }
-        // An earlier release asked for no leave, and a run that it began has had its secrets already.
-        let has_had_them = resumed && record.sources.release() < offshoot_graph::Release::V0_4;
-        if let Some(allowed) = briefing.as_ref().and_then(|it| it.allowed_secrets.as_ref()).filter(|_| !has_had_them) {
+        if let Some(allowed) = briefing.as_ref().and_then(|it| it.allowed_secrets.as_ref()) {
             offshoot_run::secrets::check_unsent(program, arguments, &sent, allowed)?;
         }
         let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;

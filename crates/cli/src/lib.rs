@@ -66,14 +66,18 @@ impl Treatments<'_> {
 
     /// The version of the binary's own, if the program calls any.
     fn version_for(self, program: &graph::Program) -> Result<Option<String>> {
+        if !self.are_called_by(program) {
+            return Ok(None);
+        }
+        offshoot_engine::own_version().map_err(Error::failed_to("read this program's file"))
+    }
+
+    fn are_called_by(self, program: &graph::Program) -> bool {
         let mut own = Registry::default();
         (self.extra)(&mut own);
         let is_own =
             |node: &graph::Node| matches!(&node.op, graph::Op::Builtin { name, .. } if own.get(name).is_some());
-        if !program.graphs.iter().flat_map(|graph| &graph.nodes).any(is_own) {
-            return Ok(None);
-        }
-        offshoot_engine::own_version().map_err(Error::failed_to("read this program's file"))
+        program.graphs.iter().flat_map(|graph| &graph.nodes).any(is_own)
     }
 
     /// For checking programs.

@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Command, CommandOption, Expr, NeedsExpr, OnFailure, Release, Shape, Type};
+use crate::{Command, CommandOption, Expr, NeedsExpr, OnFailure, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -20,11 +20,9 @@ pub struct Program {
     /// Runs once `main` has ended in any way. Its arguments are `main`'s, and then a record of three texts: the
     /// step that failed, the reason, and the name of the run's status.
     pub finally: Option<GraphId>,
-    /// The one that began its run.
-    pub release: Release,
-    /// Whether an approval waits for a `repeatable` command. Only an earlier release's can.
+    /// A run has stored it with its arguments, so no lint refuses those.
     #[serde(skip)]
-    pub approves_unsaved_output: bool,
+    pub is_recorded: bool,
 }
 
 impl Program {

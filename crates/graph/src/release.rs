@@ -15,13 +15,15 @@ pub enum Release {
     V0_2,
     #[serde(rename = "0.3.0")]
     V0_3,
-    #[default]
     #[serde(rename = "0.4.0")]
     V0_4,
+    #[default]
+    #[serde(rename = "0.5.0")]
+    V0_5,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_4;
+    pub const CURRENT: Self = Self::V0_5;
 
     /// That of a record which names none.
     pub fn unrecorded() -> Self {
@@ -41,6 +43,7 @@ impl Display for Release {
             Self::V0_2 => "0.2.0",
             Self::V0_3 => "0.3.0",
             Self::V0_4 => "0.4.0",
+            Self::V0_5 => "0.5.0",
         })
     }
 }

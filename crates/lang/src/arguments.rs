@@ -4,7 +4,7 @@ use crate::check::Ty;
 use crate::diagnostics::suggest_or_list;
 use crate::logins;
 use crate::units::{looks_octal, parse_duration, parse_whole};
-use offshoot_graph::{Arena, EvalError, Parameter, Program, Release, Type, Value, View, eval, json};
+use offshoot_graph::{Arena, EvalError, Parameter, Program, Type, Value, View, eval, json};
 
 /// Defaults are evaluated before any engine, with its own limit, exists.
 const DEFAULT_BYTES_MAX: usize = 16 << 20;
@@ -37,7 +37,7 @@ pub fn bind_arguments(program: &Program, arguments: &[String]) -> Result<Vec<Val
             (Some(text), _) if logins::is_in_argument(program, text) => {
                 Err(format!("parameter `{name}`: {}", logins::REFUSAL))
             }
-            (Some(text), _) => from_text(text, ty, program.release)
+            (Some(text), _) => from_text(text, ty, program.is_recorded)
                 .map_err(|why| format!("parameter `{name}: {}`: {why}", Ty::from(ty))),
             // It may use a parameter that has no value.
             (None, Some(_)) if !problems.is_empty() => continue,
@@ -111,7 +111,7 @@ fn to_json(value: &Value, ty: &Type) -> String {
     }
 }
 
-fn from_text(text: &str, ty: &Type, release: Release) -> Result<Value, String> {
+fn from_text(text: &str, ty: &Type, is_recorded: bool) -> Result<Value, String> {
     let is_json = |open: char| text.trim_start().starts_with(open);
     let parts = || text.split(',').map(str::trim).filter(|_| !text.is_empty());
     match ty {
@@ -120,8 +120,7 @@ fn from_text(text: &str, ty: &Type, release: Release) -> Result<Value, String> {
         // The text may be the secret itself, so it isn't repeated.
         Type::Secret => Err("a secret is given as env:VARIABLE or file:PATH, never as its value".into()),
         Type::Bool => text.parse().map(Value::Bool).map_err(|_| format!("`{text}` is neither true nor false")),
-        // A run of an earlier release has already taken it for decimal.
-        Type::Int | Type::Byte if looks_octal(text) && release >= Release::V0_4 => {
+        Type::Int | Type::Byte if looks_octal(text) && !is_recorded => {
             Err(format!("`{text}` could be octal or decimal: write `0o{}`, or leave the zero out", &text[1..]))
         }
         Type::Int => whole(text).map(Value::Int),
@@ -138,15 +137,15 @@ fn from_text(text: &str, ty: &Type, release: Release) -> Result<Value, String> {
             .ok_or_else(|| format!("`{text}` is not a number")),
         Type::Duration => parse_duration(text).map(Value::Duration),
         Type::Option(item) if **item == Type::Secret && text.is_empty() => Ok(Value::List([].into())),
-        Type::Option(item) => Ok(Value::List([from_text(text, item, release)?].into())),
+        Type::Option(item) => Ok(Value::List([from_text(text, item, is_recorded)?].into())),
         Type::List(item) if !is_json('[') => {
-            parts().map(|part| from_text(part, item, release)).collect::<Result<_, _>>().map(Value::List)
+            parts().map(|part| from_text(part, item, is_recorded)).collect::<Result<_, _>>().map(Value::List)
         }
         Type::Map(key, value) if !is_json('{') => map(parts().map(|part| {
             let entry = part.split_once('=').ok_or_else(|| format!("expected KEY=VALUE, found `{part}`"))?;
-            Ok([from_text(entry.0, key, release)?, from_text(entry.1, value, release)?])
+            Ok([from_text(entry.0, key, is_recorded)?, from_text(entry.1, value, is_recorded)?])
         })),
-        Type::List(_) | Type::Map(..) | Type::Record(_) | Type::File => from_json(text, ty, release),
+        Type::List(_) | Type::Map(..) | Type::Record(_) | Type::File => from_json(text, ty, is_recorded),
     }
 }
 
@@ -156,8 +155,8 @@ fn whole(text: &str) -> Result<i64, String> {
     text.parse().ok().or_else(|| parse_whole(digits).ok()?.checked_mul(sign)).ok_or_else(problem)
 }
 
-fn from_json(text: &str, ty: &Type, release: Release) -> Result<Value, String> {
-    match json::read(text.as_bytes(), ty, &Arena::new(), DEFAULT_BYTES_MAX, Some(&CommandLine(release))) {
+fn from_json(text: &str, ty: &Type, is_recorded: bool) -> Result<Value, String> {
+    match json::read(text.as_bytes(), ty, &Arena::new(), DEFAULT_BYTES_MAX, Some(&CommandLine { is_recorded })) {
         Ok(value) => Ok(value.to_value()),
         Err(json::Error::TooLarge) => Err("it is too large".into()),
         Err(json::Error::Bad(error)) if error.is_data() => Err(json::reason(&error)),
@@ -165,11 +164,13 @@ fn from_json(text: &str, ty: &Type, release: Release) -> Result<Value, String> {
     }
 }
 
-struct CommandLine(Release);
+struct CommandLine {
+    is_recorded: bool,
+}
 
 impl json::Typed for CommandLine {
     fn scalar(&self, text: &str, ty: &Type) -> Result<View<'static>, String> {
-        match from_text(text, ty, self.0)? {
+        match from_text(text, ty, self.is_recorded)? {
             Value::Bool(value) => Ok(View::Bool(value)),
             Value::Int(value) => Ok(View::Int(value)),
             Value::Float(value) => Ok(View::Float(value)),

@@ -2,7 +2,6 @@
 
 use crate::limits::ERRORS_MAX;
 use annotate_snippets::{AnnotationKind, Group, Level, Renderer, Snippet};
-use offshoot_graph::Release;
 use std::fmt;
 
 /// A range of bytes in one source file.
@@ -73,27 +72,18 @@ struct SourceFile {
 pub struct Diagnostics {
     files: Vec<SourceFile>,
     errors: Vec<Diagnostic>,
-    recorded_by: Option<Release>,
+    is_recorded: bool,
 }
 
 impl Diagnostics {
     /// For a program that a run has recorded, and that can therefore no longer be changed.
-    pub(crate) fn of_recorded(release: Release) -> Self {
-        Self { recorded_by: Some(release), ..Self::default() }
+    pub(crate) fn of_recorded() -> Self {
+        Self { is_recorded: true, ..Self::default() }
     }
 
     /// Whether to refuse what has a meaning but is likely a mistake. A recorded program has passed the lints of its day.
     pub(crate) fn wants_lints(&self) -> bool {
-        self.recorded_by.is_none()
-    }
-
-    /// Whether it may have the steps that `release` added. A stored run's checkpoints go by the steps' numbers.
-    pub(crate) fn is_laid_out_since(&self, release: Release) -> bool {
-        self.release() >= release
-    }
-
-    pub(crate) fn release(&self) -> Release {
-        self.recorded_by.unwrap_or(Release::CURRENT)
+        !self.is_recorded
     }
 
     pub(crate) fn add_file(&mut self, path: &str, text: &str) -> usize {

@@ -21,7 +21,7 @@ pub use diagnostics::Diagnostics;
 pub use emit::fit_to_arguments;
 pub use emit::walk::expressions;
 pub use format::format_named;
-use offshoot_graph::{Program, Release};
+use offshoot_graph::Program;
 use offshoot_treatment::Registry;
 use std::io;
 pub use units::{parse_duration, parse_size};
@@ -37,14 +37,13 @@ pub fn compile(
     compile_with(path, load, registry, Diagnostics::default())
 }
 
-/// The same for the program of a run that `release` has begun or accepted. No lint refuses it.
+/// The same for the program of a run that has been begun or accepted. No lint refuses it.
 pub fn compile_recorded(
-    release: Release,
     path: &str,
     load: &dyn Fn(&str) -> io::Result<Vec<u8>>,
     registry: &Registry,
 ) -> Result<Program, Diagnostics> {
-    compile_with(path, load, registry, Diagnostics::of_recorded(release)).map(|program| Program { release, ..program })
+    compile_with(path, load, registry, Diagnostics::of_recorded())
 }
 
 fn compile_with(

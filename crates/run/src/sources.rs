@@ -37,7 +37,7 @@ impl Sources {
             Ok(bytes)
         };
         let program = match release {
-            Some(release) => offshoot_lang::compile_recorded(release, path, &load, registry),
+            Some(_) => offshoot_lang::compile_recorded(path, &load, registry),
             None => offshoot_lang::compile(path, &load, registry),
         };
         let release = release.unwrap_or(Release::CURRENT);
@@ -53,7 +53,7 @@ impl Sources {
     pub fn compile(&self, registry: &Registry) -> Result<Program> {
         let load =
             |name: &str| self.files.get(name).map(|text| text.clone().into()).ok_or(io::ErrorKind::NotFound.into());
-        offshoot_lang::compile_recorded(self.release, &self.main, &load, registry)
+        offshoot_lang::compile_recorded(&self.main, &load, registry)
             .map_err(|diagnostics| not_compiled(self.release, diagnostics))
     }
 }

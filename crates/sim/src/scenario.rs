@@ -286,12 +286,7 @@ pub fn compile(text: &str) -> Result<Program, Failure> {
         if PASSED.iter().map(|lint| errors.render(false).matches(lint).count()).sum::<usize>() < errors.len() {
             return Err(errors);
         }
-        offshoot_lang::compile_recorded(
-            offshoot_graph::Release::CURRENT,
-            "seed.flow",
-            &|_| Ok(text.into()),
-            &storage::registry(None),
-        )
+        offshoot_lang::compile_recorded("seed.flow", &|_| Ok(text.into()), &storage::registry(None))
     });
     compiled.map_err(|errors| Failure::new(Check::Program, "the program doesn't compile", errors.render(false)))
 }

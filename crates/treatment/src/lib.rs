@@ -13,7 +13,7 @@ use bytes::Bytes;
 pub use catching::catching;
 pub use hidden::{Hidden, PIECE_LOCATOR_BYTES};
 pub use memory::Memory;
-use offshoot_graph::{Arena, EvalError, Expr, Piece, Release, Shape, Value};
+use offshoot_graph::{Arena, EvalError, Expr, Piece, Shape, Value};
 pub use registry::{Builtin, Cost, Fails, Reads, Registry, Role, Takes};
 use std::path::Path;
 
@@ -183,8 +183,6 @@ pub struct Start<'a> {
     pub args: &'a [Value],
     /// Each is over `args` followed by its own parameters.
     pub lambdas: &'a [Expr],
-    /// The one that began its run, which decides the format of `state`.
-    pub release: Release,
     pub inputs: &'a [Shape],
     pub output: &'a Shape,
     /// What [`Treatment::save`] gave, to carry on from.

@@ -123,9 +123,9 @@ impl Limit {
     }
 }
 
-/// Whether the call's argument at `place` accepts input that may be damaged. A run of an earlier release had no way to say so.
+/// Whether the call's argument at `place` accepts input that may be damaged.
 pub fn is_lenient(start: &Start<'_>, place: usize) -> bool {
-    start.release < offshoot_graph::Release::V0_4 || start.args.get(place) == Some(&Value::Bool(true))
+    start.args.get(place) == Some(&Value::Bool(true))
 }
 
 pub fn scratch_fault(error: io::Error) -> Fault {

@@ -7,7 +7,7 @@ mod saved;
 use crate::support::{Encoding, Limit, Stage, Started, drive, emit, room};
 use bytes::{Buf, Bytes};
 pub use data::{Data, Parameters, field_name, field_place};
-use offshoot_graph::{Arena, Release};
+use offshoot_graph::Arena;
 #[doc(hidden)]
 pub use offshoot_graph::{Value, View};
 pub use offshoot_treatment::Fault;
@@ -89,7 +89,6 @@ fn start<T: Transform>(start: &Start<'_>) -> Started {
     let running = Running {
         transform: guarded(|| T::new(T::Parameters::from_arguments(start.args)?))?,
         state: guarded(|| Ok(T::State::default()))?,
-        release: start.release,
         is_sound: true,
         input: Encoding::of(&start.inputs[0]),
         emitter: Emitter { batch: Vec::new(), item_start: 0, encoding, limit, items: PhantomData },
@@ -100,7 +99,6 @@ fn start<T: Transform>(start: &Start<'_>) -> Started {
 struct Running<T: Transform> {
     transform: T,
     state: T::State,
-    release: Release,
     is_sound: bool,
     input: Encoding,
     emitter: Emitter<T::Output>,
@@ -132,11 +130,11 @@ impl<T: Transform> Stage for Running<T> {
     }
 
     fn save(&self) -> Option<Saved> {
-        guarded(|| Ok(Saved::of(&self.state, self.release))).ok()?
+        guarded(|| Ok(Saved::of(&self.state))).ok()?
     }
 
     fn restore(&mut self, saved: Saved) {
-        match guarded(|| Ok(saved.read(self.release))) {
+        match guarded(|| Ok(saved.read())) {
             Ok(Some(state)) => self.state = state,
             _ => self.is_sound = false,
         }

@@ -4,12 +4,11 @@
 //! take those, but not every key or number.
 
 use crate::support::state::HELD_BYTES_MAX;
-use offshoot_graph::Release;
 use serde::de::{DeserializeOwned, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// From [`Release::V0_2`] on, the first byte says which form follows.
+/// The first byte says which form follows.
 const POSTCARD: u8 = 0;
 const JSON: u8 = 1;
 
@@ -41,17 +40,15 @@ fn outline(state: &impl Serialize) -> [Option<[u32; 256]>; 2] {
 }
 
 impl Saved {
-    pub fn of<State: Serialize + DeserializeOwned>(state: &State, release: Release) -> Option<Self> {
-        let has_tag = release >= Release::V0_2;
-        [POSTCARD].into_iter().chain(has_tag.then_some(JSON)).find_map(|form| {
-            let saved =
-                Self(has_tag.then_some(form).into_iter().chain(in_form(form, state, HELD_BYTES_MAX)?).collect());
-            (outline(&saved.read::<State>(release)?) == outline(state)).then_some(saved)
+    pub fn of<State: Serialize + DeserializeOwned>(state: &State) -> Option<Self> {
+        [POSTCARD, JSON].into_iter().find_map(|form| {
+            let saved = Self([form].into_iter().chain(in_form(form, state, HELD_BYTES_MAX)?).collect());
+            (outline(&saved.read::<State>()?) == outline(state)).then_some(saved)
         })
     }
 
-    pub fn read<State: DeserializeOwned>(&self, release: Release) -> Option<State> {
-        match if release >= Release::V0_2 { self.0.split_first()? } else { (&POSTCARD, &self.0[..]) } {
+    pub fn read<State: DeserializeOwned>(&self) -> Option<State> {
+        match self.0.split_first()? {
             (&POSTCARD, bytes) => {
                 postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|it| it.0)
             }

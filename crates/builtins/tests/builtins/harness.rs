@@ -106,7 +106,6 @@ impl Call {
         let inputs: Vec<_> = self.inputs.iter().map(|input| input.shape.clone()).collect();
         let started = (self.registry.get(self.name).expect("a registered name").start)(Start {
             name: self.name,
-            release: Default::default(),
             path: &[],
             args: &self.args,
             lambdas: &self.lambdas,

@@ -106,7 +106,7 @@ pub fn resume(
 ) -> Result<Outcome> {
     let compile = |record: &Record| {
         let program = record.sources.compile(&treatments.detached())?;
-        record.check_unchanged(&program).map(|()| program)
+        record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program)).map(|()| program)
     };
     let (mut successor, mut record, program) =
         Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;

@@ -85,7 +85,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         treatments: treatments.version_for(&program)?,
     };
     crate::own_run::begin(state, &record, briefing.is_some());
-    record.check_unchanged(&program)?;
+    record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program))?;
     Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None })
 }
 

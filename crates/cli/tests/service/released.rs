@@ -8,13 +8,6 @@ use std::process::Command;
 const ID: &str = "a1d2d9ec57cad3cc";
 /// The output of a `once` command and of two items, which can't be made again.
 const PRINTED: &str = " 2a2d4513960be624\n 177404d3de274a97\n 78189ec224dc543d\n";
-pub const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
-fa3efc72013f6c7771bf710ae09f46c97d7edc9881f284235e4c5b0854a3522f
-8469d1321d5c2a132d6ea37dc2776a7a3e9dea1c34a04df57204a96b69cc5444
-55589d161f2a3722b339fadb1a458a00bf0b703e10e80a839520aa0ef2edcd95
-937113
-624999250000
-";
 const ADVICE: &str = "Finish it with offshoot 0.2.0";
 
 pub fn restore(name: &str, to: &Path) {
@@ -74,14 +67,14 @@ fn the_second_releases_queue_opens_whole() {
     );
     assert_contains(&service.expect("ed690a079d1f4267", "failed")["message"], "status 3");
 
-    assert_contains(&service.expect(QUEUED, "invalid")["message"], "globs");
+    assert_contains(&service.expect(QUEUED, "invalid")["message"], "`read_files`");
     service.write("queued.flow", &std::fs::read_to_string(service.run_path(QUEUED, "program/queued.flow")).unwrap());
     let (_, said) = service.command(&["submit", "queued.flow", "key=env:KEY", "--key=nightly", "--download=got"], 2);
     assert_contains(said, QUEUED);
 }
 
 #[test]
-fn the_queue_of_0_2_0_opens_whole_and_goes_on() {
+fn the_queue_of_0_2_0_opens_whole_and_what_is_unchanged_goes_on() {
     const HALF: &str = "33203892f16f45fc";
     const QUEUED: &str = "a516b24742d2e2e0";
     let mut service = Service::stopped();
@@ -90,10 +83,12 @@ fn the_queue_of_0_2_0_opens_whole_and_goes_on() {
     service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
     service.start(&["--keep-for", "876000h"]);
 
-    let run = service.expect(HALF, "succeeded");
+    let run = service.expect(HALF, "failed");
+    assert_contains(&run["message"], "`repeatable`");
+    assert_same_journal(&service, "service-3", HALF);
     assert_eq!((run["owner"].as_str(), run["team"].as_str()), (Some("ana"), Some("build")));
     let printed = " 72145e0f3069be44\n f86ceb4c62e32a64\n 7dfa1fc6299c3c2b\n 61acf9ea2048caa2\n";
-    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{printed}{SUMS}"));
+    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), printed);
     let events = service.text(&format!("/v1/runs/{HALF}/events"));
     assert_eq!(events.matches(r#""command_started","name":"stamp"#).count(), 4);
     assert_contains(&service.expect("4109871db3c40733", "invalid")["message"], "`parse_csv`");
@@ -104,6 +99,38 @@ fn the_queue_of_0_2_0_opens_whole_and_goes_on() {
     let (_, said) = service.command(&["submit", "queued.flow", "key=env:KEY", "--key=nightly", "--download=got"], 0);
     assert_contains(said, QUEUED);
     assert_eq!(service.read("got/out"), "uploaded\n");
+}
+
+#[test]
+fn the_queue_of_0_4_0_opens_whole_and_goes_on() {
+    const HALF: &str = "a3a1b780dd31abb0";
+    const QUEUED: &str = "4b105e8dfdcb5330";
+    const WITH_SECRET: &str = "ada33259f3a6b856";
+    const STAMPS: &str = " 4be64d3f757874dd\n 6c028d2822e466b2\n b0292b0f3a14b4f4\n 47a4153d7224203f\n";
+    const SUMS: &str = "498f80bd0bbe8061c35322f15ee8839d4cc49836cb80326c3e29febb302c1072
+16058038612cefef050446b315da3499667bf718acc93aad78daae8400d6d02e
+937113
+999999000000
+";
+    let mut service = Service::stopped();
+    std::fs::create_dir(service.path(".offshoot")).unwrap();
+    restore("service-5", &service.path(".offshoot/service"));
+    service.shell("chmod 600 .offshoot/service/secrets.token");
+    service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
+    service.start(&["--keep-for", "876000h"]);
+
+    service.expect(HALF, "succeeded");
+    assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{STAMPS}{SUMS}"));
+    let events = service.text(&format!("/v1/runs/{HALF}/events"));
+    assert_eq!(events.matches(r#""command_started","name":"stamp"#).count(), 4);
+
+    service.expect(WITH_SECRET, "succeeded");
+    service.expect(QUEUED, "succeeded");
+    service.write("queued.flow", &std::fs::read_to_string(service.run_path(QUEUED, "program/queued.flow")).unwrap());
+    service.write("in", "uploaded\n");
+    let again = ["submit", "queued.flow", "label=nightly-of-0.4.0", "--upload=in", "--key=nightly", "--download=got"];
+    assert_contains(service.command(&again, 0).1, QUEUED);
+    assert_eq!(service.read("got/out"), "nightly-of-0.4.0\nuploaded\n");
 }
 
 #[test]
@@ -137,7 +164,11 @@ fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
         ("runs-1/untar", "`untar`"),
         ("runs-1/upgraded", "is no longer valid"),
         ("runs-1/whole_file", "streams of files"),
+        ("runs-3/caught_let", "`try`"),
         ("runs-3/csv", "`parse_csv`"),
+        ("runs-3/gzip", "`repeatable`"),
+        ("runs-3/kept", "`keep`"),
+        ("runs-3/untar", "`untar`"),
     ] {
         let place = Service::stopped();
         restore(name, &place.path("run"));
@@ -153,20 +184,20 @@ fn a_run_that_uses_what_has_changed_is_left_as_it_is() {
 /// Each must print the `rest` that its release printed from there. A command that was acknowledged fails if it runs again.
 #[test]
 fn any_other_run_goes_on_as_it_began() {
-    for name in ["caught_let", "eager", "files", "kept", "result", "untar"] {
+    for name in ["runs-3/eager", "runs-3/files", "runs-3/result"] {
         assert_prints_its_rest(name);
     }
 }
 
 #[test]
 fn a_half_printed_gzip_stream_goes_on_as_it_began() {
-    assert_prints_its_rest("gzip");
+    assert_prints_its_rest("runs-5/gzip");
 }
 
 /// To a file, since a copied state can't know what a pipe has taken.
 fn assert_prints_its_rest(name: &str) {
     let place = Service::stopped();
-    restore(&format!("runs-3/{name}"), &place.path("run"));
+    restore(name, &place.path("run"));
     let printed = std::fs::File::create(place.path("printed")).unwrap();
     let output = place.offshoot(&["resume", "run/state"]).stdout(printed).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -119,7 +119,6 @@ impl Unstarted {
             path: &self.path,
             args: &self.args,
             lambdas,
-            release: self.plan.release,
             inputs: &inputs,
             output: shape(&node.outputs[0]),
             state: self.state.as_deref(),

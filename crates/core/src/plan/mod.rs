@@ -34,7 +34,6 @@ pub(crate) type PlanId = u32;
 /// its own and no reader inside, and each input has a reader.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Plan {
-    pub release: offshoot_graph::Release,
     pub values: Vec<Expr>,
     pub wires: Vec<Wire>,
     pub inputs: u32,
@@ -201,7 +200,7 @@ impl Plan {
     pub fn compute_digest(&self, id: PlanId) -> u64 {
         let Self { values, wires, inputs, outputs, steps, groups, input_readers, output_producers, .. } = self;
         let flags = [self.blanket, self.has_gates, self.is_copier, self.is_optional, self.keeps_attempts];
-        let traits = (self.release, self.standing, flags);
+        let traits = (self.standing, flags);
         digest_of(&(id, values, wires, inputs, outputs, steps, traits, groups, input_readers, output_producers))
     }
 

@@ -69,7 +69,6 @@ struct Planner<'a> {
     first_wrapper: usize,
     /// Those among the wrappers that stand for parts of a cached command. They are planned like the program's own.
     cache_graphs: BTreeSet<GraphId>,
-    release: offshoot_graph::Release,
     inventory: Inventory<'a>,
     ids: BTreeMap<(GraphId, Context), PlanId>,
     wanted: Vec<(GraphId, Context)>,
@@ -80,10 +79,9 @@ struct Planner<'a> {
 /// Plans a whole program. The first plan is `main`'s, and the second that of `finally`, if there is one.
 pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<Arc<Plan>> {
     let inventory = Inventory::new(&program.graphs, registry, single);
-    let (first_wrapper, release) = (program.graphs.len(), program.release);
+    let first_wrapper = program.graphs.len();
     let (ids, wanted, copiers, cache_graphs) = Default::default();
-    let mut planner =
-        Planner { graphs: program.graphs, first_wrapper, cache_graphs, release, inventory, ids, wanted, copiers };
+    let mut planner = Planner { graphs: program.graphs, first_wrapper, cache_graphs, inventory, ids, wanted, copiers };
     planner.id(program.main, Context { args: program.parameters.len() as u32, ..Context::default() });
     if let Some(finally) = program.finally {
         planner.id(finally, Context { args: program.parameters.len() as u32 + 1, ..Context::default() });
@@ -173,7 +171,6 @@ impl Planner<'_> {
         }
         let variables = context.args + values.len() as u32;
         let mut plan = Plan {
-            release: self.release,
             values,
             wires,
             inputs,
@@ -317,8 +314,7 @@ impl Planner<'_> {
         {
             demand.setback = setback;
         }
-        // A stored run of an earlier release has checkpoints of the plan without this.
-        if !context.blanket && self.release >= offshoot_graph::Release::V0_3 {
+        if !context.blanket {
             let inputs = context.input_risks.iter().zip(&context.nondeterministic_inputs);
             let inputs = inputs.map(|(&risks, &varies)| realigning::Course::of_input(risks, varies)).collect();
             let wires = realigning::wires_to_store(&draft.graph, &self.graphs, &self.inventory, inputs);
@@ -332,7 +328,7 @@ impl Planner<'_> {
                     if Hidden::of(&node.op) == Some(Hidden::Until) { &node.inputs[1..] } else { &node.blocks[..] };
                 awaited.iter().for_each(|&wire| demands[wire as usize].feeds_once = true);
             }
-            let looks = self.release >= offshoot_graph::Release::V0_4 && contents.has(Contents::LOOKS_OUTSIDE);
+            let looks = contents.has(Contents::LOOKS_OUTSIDE);
             let heeds = contents.has(Contents::COMMAND) || contents.has(Contents::SINK) || looks;
             if let Some(results) = node.output_for_items() {
                 let demand = &mut demands[results as usize];

@@ -8,7 +8,7 @@ use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, Symbol, walk};
 use crate::limits::{EXPRESSION_PARTS_MAX, NESTING_MAX};
-use offshoot_graph::{BinaryOp, Expr, Node, Op, Place, Release, Shape, Value};
+use offshoot_graph::{BinaryOp, Expr, Node, Op, Place, Shape, Value};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// A node with no outputs yet.
@@ -161,17 +161,16 @@ impl Checker<'_> {
         let (mut reached, mut parts) = (HashSet::new(), Vec::new());
         note_always_reached(&result, &mut reached);
         let is_lambda = self.context.pure.is_some();
-        let checks_unused = is_lambda && self.diagnostics.is_laid_out_since(Release::V0_4);
         let mut fallible = HashSet::new();
         for (&symbol, definition) in &definitions {
             let reads_fallible = || walk::variables(definition).iter().any(|read| fallible.contains(read));
-            if definition.can_fail() || checks_unused && reads_fallible() {
+            if definition.can_fail() || is_lambda && reads_fallible() {
                 fallible.insert(symbol);
             }
         }
         let used: HashSet<_> = definitions.values().copied().chain([&result]).flat_map(walk::variables).collect();
         for (symbol, definition) in definitions.into_iter().rev() {
-            let is_due = !is_lambda || self.statements.contains(&symbol) || checks_unused && !used.contains(&symbol);
+            let is_due = !is_lambda || self.statements.contains(&symbol) || !used.contains(&symbol);
             if is_due && fallible.contains(&symbol) && reached.insert(symbol) {
                 parts.push(Expr::Var(symbol));
             }

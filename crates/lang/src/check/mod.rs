@@ -39,12 +39,12 @@ mod visibility;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::editor::Notes;
-use crate::emit::{Builder, Draft, approves_unsaved_output, bind_to_approvals, finish};
+use crate::emit::{Builder, Draft, bind_to_approvals, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
 use names::Names;
-use offshoot_graph::{GraphId, Program, Release};
+use offshoot_graph::{GraphId, Program};
 use offshoot_treatment::Registry;
 use treatments::Instances;
 pub use types::Ty;
@@ -160,23 +160,15 @@ pub fn check(
     if !checker.diagnostics.is_empty() {
         return None;
     }
-    if checker.diagnostics.is_laid_out_since(Release::V0_4) {
-        bind_to_approvals(&mut checker.builder);
-    }
+    bind_to_approvals(&mut checker.builder);
     let entries = [Some((main, parameters.len())), finally.map(|finally| (finally, parameters.len() + 1))];
-    match finish(
-        &checker.builder.graphs,
-        &Vec::from_iter(entries.into_iter().flatten()),
-        registry,
-        checker.diagnostics.release(),
-    ) {
+    match finish(&checker.builder.graphs, &Vec::from_iter(entries.into_iter().flatten()), registry) {
         Ok(graphs) => Some(Program {
             graphs,
             finally: finally.map(|_| 1),
             main: 0,
             parameters,
-            release: Release::CURRENT,
-            approves_unsaved_output: approves_unsaved_output(&checker.builder),
+            is_recorded: !checker.diagnostics.wants_lints(),
         }),
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }

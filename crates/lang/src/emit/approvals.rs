@@ -25,13 +25,6 @@ fn has_approval(builder: &Builder) -> bool {
     builder.graphs.iter().flat_map(|(graph, _)| &graph.nodes).any(|node| is_approval(&node.op))
 }
 
-/// Whether an approval waits for a `repeatable` command, as none does after [`bind_to_approvals`].
-pub fn approves_unsaved_output(builder: &Builder) -> bool {
-    let op = |(id, at): (GraphId, usize)| &builder.graphs[id as usize].0.nodes[at].op;
-    let is_repeatable = |op: &Op| matches!(op, Op::Command(command) if command.has(CommandOption::Repeatable));
-    has_approval(builder) && approved_commands(&Wiring::new(builder)).into_iter().map(op).any(is_repeatable)
-}
-
 pub fn bind_to_approvals(builder: &mut Builder) {
     if !has_approval(builder) {
         return;

@@ -2,7 +2,7 @@
 
 use super::survey::{FILES, Survey};
 use super::{Owner, is_sink, numbered, walk};
-use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Release, Shape, Type, Value, WireId};
+use offshoot_graph::{Expr, Failure, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
 use offshoot_treatment::{Fails, Hidden};
 use std::collections::BTreeSet;
 
@@ -154,7 +154,7 @@ impl Catcher {
     /// Gives them as they came, if there is such a step.
     fn salvage_before_gate(&mut self, gated: WireId, survey: &Survey) -> Option<WireId> {
         let is_gate = |node: &Node| Hidden::of(&node.op) == Some(Hidden::Until) && node.outputs == [gated];
-        let at = self.graph.nodes.iter().rposition(is_gate).filter(|_| survey.release >= Release::V0_4)?;
+        let at = self.graph.nodes.iter().rposition(is_gate)?;
         let mut gate = self.graph.nodes.remove(at);
         let files = gate.inputs[0];
         let whole = self.whole_files(files, survey);

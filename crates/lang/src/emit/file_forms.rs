@@ -6,7 +6,7 @@
 use super::local_paths::LocalPaths;
 use super::walk;
 use offshoot_graph::{
-    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Release, Shape, Type, Value, WireId,
+    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
 };
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
@@ -82,19 +82,14 @@ impl Need {
 type Needs = Vec<Vec<Need>>;
 
 /// `entries` are the graphs that a run starts, each with its number of arguments.
-pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)], release: Release) {
-    let checks_archives = release >= Release::V0_4;
-    if checks_archives {
-        super::packed_paths::choose(graphs);
-    }
+pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)]) {
+    super::packed_paths::choose(graphs);
     let (needs, mut noted) = (settle(graphs, entries, &[]), BTreeSet::new());
     for (graph, needs) in graphs.iter_mut().zip(needs) {
         for Node { op, outputs, .. } in &mut graph.nodes {
             for (output, need) in outputs.iter().map(|&wire| needs[wire as usize]).enumerate() {
                 match op {
-                    Op::Each { body, .. } if need.is_laid_out || need.is_packed && checks_archives => {
-                        _ = noted.insert((*body, output))
-                    }
+                    Op::Each { body, .. } if need.is_laid_out || need.is_packed => _ = noted.insert((*body, output)),
                     // Its readers must start again with it, or get a mixture.
                     Op::Command(command) if need.is_laid_out || shows_times(command, need.times) => {
                         command.options.remove(&CommandOption::Repeatable);

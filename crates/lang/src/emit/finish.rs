@@ -2,29 +2,22 @@
 
 use super::verify::{Rules, verify};
 use super::{Owner, checksums, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
-use offshoot_graph::{Graph, GraphId, Node, Op, Release};
+use offshoot_graph::{Graph, GraphId, Node, Op};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
 
 type Graphs = [(Graph, Owner)];
 
 /// The graphs that `entries` can reach, with those first. Each entry comes with its number of arguments.
-pub fn finish(
-    graphs: &Graphs,
-    entries: &[(GraphId, usize)],
-    registry: &Registry,
-    release: Release,
-) -> Result<Vec<Graph>, String> {
+pub fn finish(graphs: &Graphs, entries: &[(GraphId, usize)], registry: &Registry) -> Result<Vec<Graph>, String> {
     let check = |graphs: &Graphs, entries: &[_], guarded, pass: &str| {
         let rules = Rules { guarded };
         verify(graphs, entries, rules).map_err(|rule| format!("after {pass}, it no longer holds that {rule}"))
     };
     check(graphs, entries, false, "checking types")?;
-    let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry, release);
+    let mut graphs = guards::apply(graphs, &Vec::from_iter(entries.iter().map(|(id, _)| *id)), registry);
     let entries: Vec<_> = (0..).zip(entries.iter().map(|(_, args)| *args)).collect();
-    if release >= Release::V0_4 {
-        checksums::read_on(&mut graphs);
-    }
+    checksums::read_on(&mut graphs);
     check(&graphs, &entries, true, "guarding against failures")?;
     plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
@@ -33,7 +26,7 @@ pub fn finish(
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
     file_sizes::provide(&mut graphs, registry);
-    file_forms::choose(&mut graphs, &entries, release);
+    file_forms::choose(&mut graphs, &entries);
     let graphs: Vec<_> = graphs.into_iter().zip(owners).collect();
     check(&graphs, &entries, true, "choosing the forms of files")?;
     Ok(graphs.into_iter().map(|(graph, _)| graph).collect())

@@ -6,7 +6,7 @@
 use super::catching::Catcher;
 use super::survey::Survey;
 use super::{Owner, walk};
-use offshoot_graph::{CommandOption, Graph, GraphId, OnFailure, Op, Release};
+use offshoot_graph::{CommandOption, Graph, GraphId, OnFailure, Op};
 use offshoot_treatment::{Registry, Role};
 use std::collections::BTreeMap;
 
@@ -21,13 +21,8 @@ struct Copier<'a> {
 }
 
 /// Numbers the copies in the order found, so that a graph with one user comes after it.
-pub fn apply(
-    originals: &[(Graph, Owner)],
-    entries: &[GraphId],
-    registry: &Registry,
-    release: Release,
-) -> Vec<(Graph, Owner)> {
-    let survey = Survey::new(originals, registry, release);
+pub fn apply(originals: &[(Graph, Owner)], entries: &[GraphId], registry: &Registry) -> Vec<(Graph, Owner)> {
+    let survey = Survey::new(originals, registry);
     let mut copier = Copier { survey, shared: BTreeMap::new(), order: Vec::new() };
     entries.iter().for_each(|&entry| _ = copier.id((entry, OnFailure::EndRun, false, false)));
     let mut copies = Vec::new();

@@ -28,7 +28,7 @@ mod verify;
 pub mod walk;
 mod wiring;
 
-pub use approvals::{approves_unsaved_output, bind_to_approvals, unawaited_approval};
+pub use approvals::{bind_to_approvals, unawaited_approval};
 pub use coverage::blocks_cover_streams;
 pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;

@@ -1,7 +1,7 @@
 //! What can fail in a program's graphs, and where a failure can get to, before any of them is copied.
 
 use super::{Owner, is_sink, walk};
-use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, Release, Shape, Type, WireId};
+use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, Shape, Type, WireId};
 use offshoot_treatment::{Fails, Hidden, Registry};
 use std::collections::HashSet;
 
@@ -12,7 +12,6 @@ const STEPS_FOLLOWED_MAX: u32 = 64;
 pub struct Survey<'a> {
     pub originals: &'a [(Graph, Owner)],
     pub registry: &'a Registry,
-    pub release: Release,
     /// By graph and wire: the node that makes it, and which of its outputs it is.
     producers: Vec<Vec<Option<(&'a Node, usize)>>>,
     /// By graph: the wires that a node reads or that it gives.
@@ -22,7 +21,7 @@ pub struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(originals: &'a [(Graph, Owner)], registry: &'a Registry, release: Release) -> Self {
+    pub fn new(originals: &'a [(Graph, Owner)], registry: &'a Registry) -> Self {
         let producers = originals.iter().map(|(graph, _)| {
             let mut producers = vec![None; graph.wires.len()];
             for node in &graph.nodes {
@@ -36,7 +35,7 @@ impl<'a> Survey<'a> {
         });
         let (producers, read) = (producers.collect(), read.collect());
         let reports = vec![false; originals.len()];
-        let mut survey = Self { originals, registry, release, producers, read, reports };
+        let mut survey = Self { originals, registry, producers, read, reports };
         if originals.iter().any(|(_, owner)| matches!(owner, Owner::Try | Owner::Search)) {
             survey.find_reporters();
         }
@@ -82,7 +81,7 @@ impl<'a> Survey<'a> {
     /// Whether it is a source that may find nothing. For Git that ends the run, and `ok` mustn't come first.
     fn may_be_missing(&self, op: &Op) -> bool {
         let is_git = matches!(op, Op::Builtin { name, .. } if name == "read_git");
-        matches!(self.fails(op), Fails::IfMissing(_)) || is_git && self.release >= Release::V0_4
+        matches!(self.fails(op), Fails::IfMissing(_)) || is_git
     }
 
     /// Whether it has a stream of failures of its own, which also tells the `try` if it is skipped.
@@ -172,9 +171,7 @@ impl<'a> Survey<'a> {
         let Some((node, port)) = self.follow(id, wire, steps_left) else { return true };
         match &node.op {
             // Any other command takes back all that it gave.
-            Op::Command(command) => {
-                command.has(CommandOption::Live) && !node.inputs.is_empty() && self.release >= Release::V0_4
-            }
+            Op::Command(command) => command.has(CommandOption::Live) && !node.inputs.is_empty(),
             // So does this, but the planner may put a plain copy in its place.
             op if Hidden::of(op) == Some(Hidden::Until) => self.tears(id, node.inputs[0], steps_left),
             Op::Builtin { .. } => node

@@ -89,7 +89,6 @@ fn is_sure_stream(graph: &Graph, node: &Node, registry: &Registry) -> bool {
     match (registry.fails(&node.op), registry.get(name), Option::<Vec<_>>::from_iter(constants)) {
         (Fails::Never, ..) => !node.args.iter().any(Expr::can_fail),
         (Fails::OnArguments, Some(builtin), Some(args)) => (builtin.start)(Start {
-            release: Default::default(),
             name,
             path: &[],
             args: &args,

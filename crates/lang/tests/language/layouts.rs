@@ -1,6 +1,6 @@
 //! What the compiler makes of a stored program, which no lint refuses.
 
-use offshoot_graph::{Command, CommandOption, Op, Program, Release};
+use offshoot_graph::{Command, CommandOption, Op, Program};
 use offshoot_treatment::{Hidden, Registry};
 
 fn recorded(body: &str) -> Program {
@@ -13,7 +13,7 @@ fn recorded(body: &str) -> Program {
         registry.add(offshoot_treatment::Builtin { signature, ..registry.get("count").unwrap().clone() });
     }
     let text = format!("treatment main() {{\n{body}\n}}");
-    offshoot_lang::compile_recorded(Release::V0_2, "main.flow", &|_| Ok(text.clone().into()), &registry).unwrap()
+    offshoot_lang::compile_recorded("main.flow", &|_| Ok(text.clone().into()), &registry).unwrap()
 }
 
 fn command(body: &str) -> Command {
@@ -43,7 +43,7 @@ fn a_command_whose_times_are_saved_or_packed_is_not_repeatable() {
 #[test]
 fn a_stored_program_is_not_refused() {
     let body = r#"1 == 2; exec(["deploy"], once: true, after: [true]); some(some(1)) | to_json()"#;
-    assert_eq!(recorded(body).release, Release::V0_2);
+    assert!(recorded(body).is_recorded);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::build_with;
 use crate::examples::real_registry;
-use offshoot_graph::{Op, Place, Program, Release, Value};
+use offshoot_graph::{Op, Place, Program, Value};
 
 /// The steps that move bodies, in order, with those of hand-offs in brackets and those of items in braces.
 fn outline(program: &Program, graph: u32, depth: usize) -> String {
@@ -84,20 +84,4 @@ fn bodies_are_fetched_late_and_staged_early() {
         offshoot_lang::fit_to_arguments(&mut program, &[Value::String("s3://bucket/folder".into())]);
         assert_eq!(outline(&program, program.main, 0), expected, "{body}");
     }
-}
-
-#[test]
-fn a_run_of_an_earlier_release_goes_on_with_streams_of_files() {
-    let source = r#"treatment main() { sh("make", files: read_files("in/**")) on engine() | write("out") }"#;
-    let gives_snapshot = |release| {
-        let mut program =
-            Program { release, ..build_with(&[("main.flow", source.as_bytes())], &real_registry()).unwrap() };
-        offshoot_lang::fit_to_arguments(&mut program, &[]);
-        let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
-        nodes.any(|node| {
-            matches!(&node.op, Op::Builtin { name, .. } if name == "read_files")
-                && matches!(node.args.get(4), Some(offshoot_graph::Expr::Const(Value::List(_))))
-        })
-    };
-    assert_eq!([Release::V0_2, Release::V0_3].map(gives_snapshot), [false, true]);
 }

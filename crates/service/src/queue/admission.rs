@@ -132,7 +132,7 @@ pub fn compile(submission: &Submission, edition: Release, registry: &Registry) -
     };
     let program = match edition {
         Release::CURRENT => offshoot_lang::compile(&submission.program, &load, registry),
-        earlier => offshoot_lang::compile_recorded(earlier, &submission.program, &load, registry),
+        _ => offshoot_lang::compile_recorded(&submission.program, &load, registry),
     };
     Ok(program.map_err(offshoot_run::Error::from)?)
 }

@@ -178,8 +178,7 @@ impl Assignment {
         Briefing {
             secrets: self.submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default(),
             ended: if let StartMode::WindUp(outcome) = &self.mode { Some(outcome.clone()) } else { None },
-            // A root of an earlier release couldn't read it in the journal.
-            request: self.request.filter(|_| self.edition >= Release::V0_4),
+            request: self.request,
             term: self.term.clone(),
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),

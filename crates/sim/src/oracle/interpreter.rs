@@ -282,7 +282,6 @@ impl Interpreter<'_> {
         let shapes: Vec<Shape> = node.inputs.iter().map(|wire| graph.wires[*wire as usize].clone()).collect();
         let start = Start {
             name,
-            release: Default::default(),
             path: &[],
             args,
             lambdas,

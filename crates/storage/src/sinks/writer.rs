@@ -10,7 +10,7 @@ use crate::quota::Writing;
 use crate::root::Root;
 use crate::store::Store;
 use bytes::Bytes;
-use offshoot_graph::{Piece, Release, Value, item};
+use offshoot_graph::{Piece, Value, item};
 use offshoot_treatment::{Fault, Input, OnAbandoned, Output, Start, Treatment, Want};
 use std::cell::Cell;
 use std::sync::Arc;
@@ -33,7 +33,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
     }
     let saved_tally =
         || decode_state::<(SinkState, Tally)>(start.state).map(|saved| saved.unzip().1.unwrap_or_default());
-    let tally = (kind == Kind::Tree && start.release >= Release::V0_2).then(saved_tally).transpose()?;
+    let tally = (kind == Kind::Tree).then(saved_tally).transpose()?;
     match kind {
         Kind::Stdout => root.claims.lock().print()?,
         Kind::File | Kind::Append => root.check_is_no_descriptor(&state.path)?,

@@ -87,7 +87,6 @@ impl Engine {
         }
         let start = Start {
             name,
-            release: Default::default(),
             path: &[place],
             args: &values,
             lambdas: &[],

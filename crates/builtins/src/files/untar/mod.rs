@@ -19,7 +19,7 @@ use folders::{
     FilelessFolders, ListedFolders, OpenFolders, PrivateFolders, UnlistedFolders, WaitingFolders, is_inside, is_private,
 };
 use offshoot_graph::file::MODE_BITS;
-use offshoot_graph::{FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece, Release, Value};
+use offshoot_graph::{FileForm, FileHeader, FileKind, FileNotes, FileTime, Piece, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 use serde::{Deserialize, Serialize};
 use sparse::{Pending, Run};
@@ -52,17 +52,15 @@ pub const UNTAR: Entry = Entry {
         let unlisted = (start.args.get(1) == Some(&Value::Bool(true))).then(UnlistedFolders::default);
         let withheld =
             (unlisted.is_some() && start.args.get(2) == Some(&Value::Bool(true))).then(|| Withheld::new(start.scratch));
-        // What a stored run has acknowledged must come again as it was.
-        let is_new_run = start.release >= Release::V0_4;
         drive(
             start,
             Untar {
                 limit: Limit::of(start),
                 origin,
                 is_joined: is_lenient(start, 0),
-                is_caught: is_new_run && start.args.get(3) == Some(&Value::Bool(true)),
+                is_caught: start.args.get(3) == Some(&Value::Bool(true)),
                 may_be_parted: FileForm::of_arguments(start.args) != FileForm::Tree,
-                fileless: is_new_run.then(FilelessFolders::default),
+                fileless: FilelessFolders::default(),
                 awaits_entry: false,
                 at,
                 more,
@@ -84,7 +82,7 @@ struct Untar {
     is_joined: bool,
     is_caught: bool,
     may_be_parted: bool,
-    fileless: Option<FilelessFolders>,
+    fileless: FilelessFolders,
     /// Whether the last header was an extension for the next.
     awaits_entry: bool,
     at: Place,
@@ -303,7 +301,7 @@ impl Untar {
                 self.give_folder(path, folder.mode, folder.time, out);
             }
             self.recent.listed = ListedFolders::default();
-            self.fileless.iter_mut().for_each(|folders| *folders = FilelessFolders::default());
+            self.fileless = FilelessFolders::default();
             self.versions.end_archive();
             self.more.global_time = None;
             return Ok(());
@@ -375,7 +373,7 @@ impl Untar {
             if is_incremental && !path.is_empty() {
                 self.recent.listed.add(&path, mode, file.notes.time);
             } else if !path.is_empty() {
-                self.fileless.iter_mut().for_each(|folders| folders.add(&path, mode, file.notes.time));
+                self.fileless.add(&path, mode, file.notes.time);
                 self.more.folders.open(path.clone(), file.mode, file.notes.time);
                 (self.at.folder, self.waiting.is_depth_first) = (Some((path, file.mode)), is_like_our_own(header));
             }
@@ -463,7 +461,7 @@ impl Untar {
     fn start_entry(&mut self, mut header: FileHeader, body_bytes: u64, out: &mut Output) {
         self.more.folders.describe(&mut header);
         self.recent.listed.describe(&mut header);
-        self.fileless.iter_mut().for_each(|folders| folders.describe(&mut header));
+        self.fileless.describe(&mut header);
         if let Some(unlisted) = &mut self.unlisted {
             self.private.describe(&mut header);
             if unlisted.note(&header) {
@@ -506,7 +504,7 @@ impl Untar {
     }
 
     fn folders_bytes(&self) -> usize {
-        self.waiting.bytes() + self.recent.listed.bytes() + self.fileless.as_ref().map_or(0, FilelessFolders::bytes)
+        self.waiting.bytes() + self.recent.listed.bytes() + self.fileless.bytes()
     }
 
     fn held_bytes(&self) -> usize {
@@ -593,7 +591,7 @@ impl Stage for Untar {
                 Added(self.versions.clone()),
                 Added(self.recent.clone()),
                 Added((self.unlisted.clone().unwrap_or_default(), self.private.clone())),
-                Added((self.fileless.clone().unwrap_or_default(), self.versions.first, self.awaits_entry)),
+                Added((self.fileless.clone(), self.versions.first, self.awaits_entry)),
             )
         })
     }
@@ -602,7 +600,7 @@ impl Stage for Untar {
         let (at, Added(more), Added(waiting), Added(versions), Added(recent), Added((unlisted, private)), last) = state;
         let Added((fileless, first_version, awaits_entry)) = last;
         self.awaits_entry = awaits_entry;
-        self.fileless = self.fileless.take().and(Some(fileless));
+        self.fileless = fileless;
         self.private = private;
         self.unlisted = self.unlisted.take().and(Some(unlisted));
         (self.at, self.more, self.waiting, self.versions, self.recent) = (at, more, waiting, versions, recent);

@@ -7,7 +7,7 @@ use crate::check::operand::Operand;
 use crate::check::types::Ty;
 use crate::diagnostics::Diagnostic;
 use crate::syntax::ast;
-use offshoot_graph::{Expr, Node, Op, Release, Value};
+use offshoot_graph::{Expr, Node, Op, Value};
 use offshoot_treatment::Hidden;
 use std::time::Duration;
 
@@ -25,9 +25,7 @@ impl Checker<'_> {
         let mut blocks = after.map_or(Some(Vec::new()), |after| self.after(after, true))?;
         let timeout = timeout?.unwrap_or(Expr::Const(Value::Duration(TIMEOUT_DEFAULT)));
         let args = Vec::from_iter([timeout, name??].into_iter().chain(by?));
-        if self.diagnostics.is_laid_out_since(Release::V0_4) {
-            blocks.extend(args.iter().flat_map(|arg| self.builder.blocks_in(arg)));
-        }
+        blocks.extend(args.iter().flat_map(|arg| self.builder.blocks_in(arg)));
 
         // This sink gives its result once all that it follows is saved. So what is approved is never made again.
         let empty = || vec![Expr::Const(Value::string(""))];

@@ -16,7 +16,7 @@ mod writing;
 
 use super::local_paths::LocalPaths;
 pub use known_text::KnownTexts;
-use offshoot_graph::{GraphId, Program, Release, Value};
+use offshoot_graph::{GraphId, Program, Value};
 use wiring::Wiring;
 
 pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)]) {
@@ -27,19 +27,9 @@ pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)
     let texts = if is_staged { KnownTexts::find(&wiring.graphs, entries) } else { texts };
     let local = LocalPaths::find(&wiring.graphs, entries.iter().cloned());
     let tops = Vec::from_iter(entries.iter().map(|(id, _)| *id as usize));
-    // What earlier releases have stored are places in the streams of files.
-    let snapshots = if program.release >= Release::V0_3 {
-        snapshots::allow(&mut wiring, &texts, &local, &tops)
-    } else {
-        Vec::new()
-    };
-    // The offsets that earlier releases have stored count the skipped bytes.
-    let seeks = program.release >= Release::V0_3 && seeking::seek(&mut wiring, &texts, &local);
-    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots, program.release)
-        || is_staged
-        || seeks
-        || !snapshots.is_empty()
-    {
+    let snapshots = snapshots::allow(&mut wiring, &texts, &local, &tops);
+    let seeks = seeking::seek(&mut wiring, &texts, &local);
+    if reading::fetch_late(&mut wiring, &texts, &local, &snapshots) || is_staged || seeks || !snapshots.is_empty() {
         program.graphs = wiring.graphs;
     }
 }

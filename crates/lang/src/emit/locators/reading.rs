@@ -4,7 +4,7 @@ use super::known_text::KnownTexts;
 use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
-use offshoot_graph::{Expr, Location, Op, Place, Release, Value, WireId};
+use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +45,6 @@ enum Use {
 struct Search<'a> {
     wiring: &'a Wiring,
     /// A stored run must go on with the locators that it began with.
-    release: Release,
     /// The [`JOINERS`] that would mix locators with bytes, or with those of another kind.
     mixers: BTreeSet<Step>,
     /// What [`Self::is_all_needed`] has given.
@@ -66,13 +65,7 @@ struct Findings {
 }
 
 /// Says whether it changed anything.
-pub fn fetch_late(
-    wiring: &mut Wiring,
-    texts: &KnownTexts,
-    local: &LocalPaths,
-    snapshots: &[Step],
-    release: Release,
-) -> bool {
+pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, snapshots: &[Step]) -> bool {
     let origin = |step: Step| {
         let (node, known) = (wiring.node(step), texts.of(step.0, &wiring.node(step).args[0]));
         let place = match Location::is_object(known.folder()) {
@@ -91,7 +84,7 @@ pub fn fetch_late(
         .filter(|it| !snapshots.contains(it))
         .filter_map(origin)
         .collect();
-    let Findings { located, fetched, mounters, sifted } = Search::run(wiring, &sources, release);
+    let Findings { located, fetched, mounters, sifted } = Search::run(wiring, &sources);
     for (_, origin) in sources.iter().filter(|(wire, _)| located.contains_key(wire)) {
         let (step, node) = (origin.source, wiring.node_mut(origin.source));
         // It follows the arguments of its signature, and says whether a tiny body is better sent along.
@@ -119,9 +112,8 @@ fn is_fetched_for(fetched: &BTreeMap<Wire, Vec<Reader>>, wire: Wire, (_, node): 
 }
 
 impl<'a> Search<'a> {
-    fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)], release: Release) -> Findings {
-        let mut search =
-            Self { wiring, release, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
+    fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)]) -> Findings {
+        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
         loop {
             let mut findings = Findings::default();
             for (wire, origin) in sources {
@@ -247,9 +239,7 @@ impl<'a> Search<'a> {
                 let inside = |body: usize| (body, wiring.graphs[body].inputs - (node.inputs.len() - port) as WireId);
                 wiring.own_bodies(step).map_or(Use::Opens, |bodies| passes(bodies.into_iter().map(inside).collect()))
             }
-            _ if builtin_name(node) == "file"
-                && (self.release < Release::V0_4 || !self.is_measured((step.0, node.outputs[0]))) =>
-            {
+            _ if builtin_name(node) == "file" && !self.is_measured((step.0, node.outputs[0])) => {
                 passes(vec![(step.0, node.outputs[0])])
             }
             _ => self.use_of(wire, reader, false),
