@@ -21,7 +21,8 @@ RECOVERY = [
     *(f"execution/{name}.rs" for name in ("recovery", "groups", "staging", "flush", "guests", "hand_offs", "failing")),
     *(f"execution/{name}.rs" for name in ("node", "each", "each/joining", "copies", "settled")),
     *(f"streams/{name}.rs" for name in ("repair", "reading", "receiving", "sending", "routing", "settled")),
-    *(f"placement/{name}.rs" for name in ("hand_offs", "lease", "leasing", "moving")),
+    *(f"placement/{name}.rs" for name in ("hand_offs", "leasing", "moving")),
+    *(f"placement/lease/{name}.rs" for name in ("asks", "children", "held", "mod")),
 ]
 SUITES = ("offshoot_core", "stories", "seeds")
 LIST = "mutants.json"

@@ -17,7 +17,7 @@ start, and like any other never outlasts the parent's own lease.
 **Rejected.** Having the successor wait two leases would slow every take-over. Holding commands until an ask is answered would add a
 message to the path of every engine's first command.
 
-**Tests.** `an_engine_that_starts_late_stops_before_another_root_could_start_commands`, in `crates/core/src/placement/lease.rs`, and
+**Tests.** `an_engine_that_starts_late_stops_before_another_root_could_start_commands`, in `crates/core/src/placement/lease/tests.rs`, and
 `an_engine_that_starts_after_its_root_was_replaced_stops_before_the_next_attempt`, in `crates/cli/tests/runs/faults/orphans.rs`. The second
 needs an engine to start within a quarter of a lease. On a machine too busy for that, it passes without showing anything.
 

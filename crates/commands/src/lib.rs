@@ -21,7 +21,7 @@ pub use container::{keeper_main, try_sandbox};
 pub use guard::guard_main;
 pub use mask::{ArchiveMask, Mask, MergedMask, SecretForms, masked, masked_name, noted_secret, secret_signs};
 pub use originals::{Extent, Original};
-pub use runner::Runner;
+pub use runner::{GuardLease, Runner};
 pub use script::script_main;
 pub use workplace::clear_abandoned;
 

@@ -27,11 +27,28 @@ pub struct Runner {
     guard_command: Vec<OsString>,
     events: Events,
     resources: Arc<Resources>,
-    /// `None` until the first extension: the root has no lease.
-    lease: watch::Sender<Option<Lease>>,
+    lease: GuardLease,
+    /// Where the guard is written to.
+    lease_runtime: tokio::runtime::Handle,
     /// Each attempt holds a receiver until its processes and folder are gone.
     unfinished: watch::Sender<()>,
     state: Arc<Mutex<State>>,
+}
+
+/// The lease of a [`Runner`]'s commands. It is `None` until the first extension.
+#[derive(Clone, Default)]
+pub struct GuardLease(watch::Sender<Option<Lease>>);
+
+impl GuardLease {
+    /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
+    pub fn extend(&self, until: Duration) {
+        let freeze_at = until - (until.saturating_sub(offshoot_os::now()) / FREEZE_LEAD_PARTS).min(FREEZE_LEAD_MAX);
+        self.0.send_if_modified(|lease| {
+            let is_longer = lease.is_none_or(|lease| lease.until < until);
+            *lease = if is_longer { Some(Lease { until, freeze_at }) } else { *lease };
+            is_longer
+        });
+    }
 }
 
 #[derive(Default)]
@@ -54,8 +71,14 @@ impl Runner {
         // A command's HOME must hold in any working folder.
         let scratch = std::path::absolute(&scratch).unwrap_or(scratch);
         let resources = Arc::new(Resources::new(scratch, GRACE_DEFAULT));
-        let (lease, unfinished) = (watch::Sender::new(None), watch::Sender::new(()));
-        Self { runtime, guard_command, events, resources, lease, unfinished, state: Arc::default() }
+        let (lease, lease_runtime, unfinished) = (GuardLease::default(), runtime.clone(), watch::Sender::new(()));
+        Self { runtime, guard_command, events, resources, lease, lease_runtime, unfinished, state: Arc::default() }
+    }
+
+    /// Has the guard hear of its lease from this runtime, so that it does while the other is held up.
+    pub fn with_lease_runtime(mut self, runtime: tokio::runtime::Handle) -> Self {
+        self.lease_runtime = runtime;
+        self
     }
 
     /// Sets the time between SIGTERM and SIGKILL.
@@ -110,11 +133,9 @@ impl Runner {
         if state.shut_down {
             return;
         }
-        let guard = state
-            .guard
-            .take()
-            .filter(|guard| guard.is_alive())
-            .unwrap_or_else(|| Guard::start(&self.runtime, &self.guard_command, self.lease.subscribe()));
+        let guard = state.guard.take().filter(|guard| guard.is_alive()).unwrap_or_else(|| {
+            Guard::start(&self.runtime, &self.lease_runtime, &self.guard_command, self.lease.0.subscribe())
+        });
         state.guard = Some(guard.clone());
         let shared = spec.shared_tree;
         let (attempt, controls, mut inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
@@ -206,11 +227,13 @@ impl Runner {
         lock(&self.state).trees.remove(&tree);
     }
 
-    /// Lets commands run until this time on [`offshoot_os::now`]. Before the first call they may run for ever.
+    /// As [`GuardLease::extend`].
     pub fn extend_lease(&self, until: Duration) {
-        let freeze_at = until - (until.saturating_sub(offshoot_os::now()) / FREEZE_LEAD_PARTS).min(FREEZE_LEAD_MAX);
-        let longer = Some(Lease { until, freeze_at });
-        self.lease.send_modify(|lease| *lease = lease.filter(|lease| lease.until >= until).or(longer));
+        self.lease.extend(until);
+    }
+
+    pub fn lease(&self) -> GuardLease {
+        self.lease.clone()
     }
 
     /// Says whether the end of the lease freezes this command, or kills it. One that can't be surely frozen is lost.
@@ -233,7 +256,7 @@ impl Runner {
         }
         self.resources.workers.retire_all(&self.resources).await;
         let now = offshoot_os::now();
-        self.lease.send_replace(Some(Lease { until: now, freeze_at: now }));
+        self.lease.0.send_replace(Some(Lease { until: now, freeze_at: now }));
     }
 
     /// It runs again as soon as there is a lease.

@@ -76,7 +76,7 @@ impl Engine {
         let secrets = Vec::from_iter(run.secrets.values().cloned());
         let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
         let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
-        engine.execution.placement_mut().share_grants(coordinator.grants());
+        engine.execution.placement_mut().share_leases(coordinator.leases());
         engine.execution.secrets.learn(&secrets);
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
@@ -89,9 +89,8 @@ impl Engine {
         crate::Dependence::new(self.coordinator.as_ref()?.plans())
     }
 
-    /// Only the root has one.
-    pub fn grantor(&self) -> Option<crate::Grantor> {
-        self.execution.placement().grantor()
+    pub fn leases(&self) -> crate::Leases {
+        self.execution.placement().leases()
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
@@ -491,7 +490,7 @@ impl Engine {
     }
 
     fn stop_commands(&mut self) {
-        self.grace.begin(self.now, self.execution.placement().own_expiry());
+        self.grace.begin(self.now, self.execution.placement_mut().give_up_lease());
         self.execution.stop_commands();
     }
 
@@ -527,6 +526,7 @@ impl Engine {
 
     /// An orphan has a reason, and a last word for the root once its commands are gone.
     fn exit(&mut self, orphaned: Option<(String, ToRoot)>) {
+        self.execution.placement_mut().give_up_lease();
         let (orphaned, word) = orphaned.unzip();
         self.act(Action::Exit { orphaned, last_word: word.map(|word| (self.root, Message(Body::ToRoot(word)))) });
         self.life = Life::Over;

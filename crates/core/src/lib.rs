@@ -38,7 +38,7 @@ pub use engine::{Engine, Run, Secrets, Setup};
 pub use io::*;
 pub use masking::{MakeMask, Mask};
 pub use offshoot_fleet::EngineId;
-pub use placement::Grantor;
+pub use placement::{Leases, Renewals};
 pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;

@@ -2,6 +2,7 @@
 
 use crate::driver::{Driver, Ending, Wiring};
 use crate::folders::Shortcut;
+use crate::leases::LeaseThread;
 use crate::network::Outgoing;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX};
 use crate::process::Process;
@@ -43,12 +44,14 @@ pub fn run_child(ticket: &Ticket, treatments: Treatments<'_>) -> io::Result<Opti
     // Without one, `disk` is only measured.
     let own_disk = ticket.disk.and_then(|bytes| offshoot_commands::make_own_disk(&ticket.scratch, bytes).ok());
     let mut process = Process::start()?;
+    let leases = LeaseThread::start()?;
     // Without it, only an engine that its supervisor started directly can be drained.
     let _signature = offshoot_os::sign(&ticket.scratch.join(Ticket::SIGNATURE_FILE));
     let (signalled, stop_signals) = watch::channel(0);
     process.on_stop_signal(move |_| signalled.send_modify(|count| *count += 1));
     let (runtime, (mailbox, folder_line)) = (process.runtime().clone(), Default::default());
-    let orphaned = Child { runtime, ticket, own_disk, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
+    let orphaned =
+        Child { runtime, leases, ticket, own_disk, treatments, mailbox, folder_line, stop_signals }.serve(bootstrap);
     _ = offshoot_filetree::remove_tree(&ticket.scratch);
     orphaned
 }
@@ -76,6 +79,7 @@ fn occupy(scratch: &Path) -> io::Result<File> {
 /// What outlasts each engine that this process is.
 struct Child<'a> {
     runtime: Handle,
+    leases: LeaseThread,
     ticket: &'a Ticket,
     own_disk: Option<std::path::PathBuf>,
     treatments: Treatments<'a>,
@@ -157,6 +161,7 @@ impl Child<'_> {
             false => driver.hand_in_event(id, event),
         };
         let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
+        let runner = runner.with_lease_runtime(self.leases.runtime.clone());
         runner.set_locale(locale.clone());
         self.own_disk.iter().for_each(|disk| runner.work_on(disk.clone()));
         if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {
@@ -191,8 +196,13 @@ impl Child<'_> {
         let (sender, root) = (driver.clone(), bootstrap.root);
         store.connect_to_root(move |message| sender.send_to_store(root, message));
         *self.folder_line.lock() = Some(questions::folder_line(driver, Some(root), Some(Shortcut::new(store.clone()))));
-        let (network, me) =
-            bootstrap.membership.join((&self.runtime, None), driver, engine, self.ticket.listen, Some(root))?;
+        let (network, me) = bootstrap.membership.join(
+            (&self.runtime, &self.leases.runtime),
+            driver,
+            engine,
+            self.ticket.listen,
+            Some(root),
+        )?;
         let base = bootstrap.slots.as_deref().or(self.ticket.scratch.parent().filter(|above| above.parent().is_some()));
         crate::blobs::connect((&self.runtime, driver, runner), &bootstrap, me, base, store.clone());
         let (copies, shortcut) =
@@ -218,10 +228,13 @@ impl Child<'_> {
                 signalled.hand_in([leave(grace)]);
             }
         });
+        let (renewed, leases) = (driver.clone(), wiring.core.leases());
+        let clock = self.leases.runtime.spawn(async move { renewed.renewer().keep_time(leases).await });
         self.mailbox.set_driver(Some(driver.clone()));
         let ended = driver.run(wiring);
         self.mailbox.set_driver(None);
         relay.abort();
+        clock.abort();
         ended
     }
 

@@ -4,6 +4,7 @@
 //! action is only ever queued, so lease traffic never waits for a disk. Jobs and pages go to workers afterwards.
 //! Most inputs for a busy core go through its [`Mailbox`].
 
+use crate::leases::Renewer;
 use crate::mailbox::Mailbox;
 use crate::resident::Resident;
 use crate::root::Ports;
@@ -14,7 +15,7 @@ use crate::workers::{Task, Workers};
 use crate::{commands, network};
 use bytes::Bytes;
 use offshoot_commands::Runner;
-use offshoot_core::{Action, Digests, Engine, EngineId, Grantor, Input, Message, Outcome, Peer, Reply, Request, Time};
+use offshoot_core::{Action, Digests, Engine, Input, Message, Outcome, Peer, Reply, Request, Time};
 use offshoot_graph::{CommandEvent, Piece};
 use offshoot_link::{Network, Receiver};
 use offshoot_storage::Store;
@@ -57,8 +58,7 @@ pub struct Driver(Arc<Shared>);
 struct Shared {
     /// Inputs that come before the core is here wait for it.
     state: OnceLock<Mutex<State>>,
-    /// The root's.
-    grantor: Mutex<Option<Grantor>>,
+    renewer: Renewer,
     has_ended: AtomicBool,
     alarm: Condvar,
     mailbox: Mutex<Mailbox>,
@@ -87,7 +87,7 @@ impl Driver {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self(Arc::new(Shared {
             state: OnceLock::new(),
-            grantor: Mutex::default(),
+            renewer: Renewer::default(),
             has_ended: AtomicBool::new(false),
             alarm: Condvar::new(),
             mailbox: Mutex::default(),
@@ -105,7 +105,7 @@ impl Driver {
 
     /// Keeps the core's time on this thread until its last action. Later inputs are dropped.
     pub fn run(&self, wiring: Wiring) -> (Ending, Wiring) {
-        *self.0.grantor.lock() = wiring.core.grantor();
+        self.0.renewer.start(&wiring);
         let state = State {
             wiring: Some(wiring),
             ending: None,
@@ -121,7 +121,7 @@ impl Driver {
             loop {
                 if let Some(ending) = state.ending.take() {
                     let wiring = state.wiring.take().expect("the core ends once");
-                    self.0.grantor.lock().take();
+                    self.0.renewer.stop();
                     self.0.has_ended.store(true, SeqCst);
                     let unread = std::mem::take(&mut *self.0.mailbox.lock());
                     drop((unread, state));
@@ -212,7 +212,7 @@ impl Driver {
 
     /// Stops the core where it stands.
     pub fn abandon(&self, orphaned: Option<String>) {
-        self.0.grantor.lock().take();
+        self.0.renewer.stop();
         self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned, last_word: None });
         self.0.alarm.notify_one();
     }
@@ -226,9 +226,8 @@ impl Driver {
         self.0.has_ended.load(SeqCst)
     }
 
-    /// Root only. It doesn't wait for the core.
-    pub fn grant(&self, engine: EngineId, ask: &Message) -> Option<Message> {
-        self.0.grantor.lock().as_ref()?.answer(offshoot_os::now(), engine, ask)
+    pub fn renewer(&self) -> &Renewer {
+        &self.0.renewer
     }
 
     /// Root only. The answer never comes if the run ends first.

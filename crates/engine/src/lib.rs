@@ -10,6 +10,7 @@ mod commands;
 mod driver;
 mod folders;
 mod intermittent;
+mod leases;
 mod mailbox;
 mod masking;
 mod network;

@@ -4,7 +4,7 @@ use crate::driver::Driver;
 use crate::squeeze::{self, Squeeze, Squeezes, Trial};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Peer, Settings};
-use offshoot_link::{Network, Options, Receiver, RunKeys, TrafficClass};
+use offshoot_link::{Network, Options, Receiver, RunKeys, Sender, TrafficClass};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -53,10 +53,10 @@ pub struct Bootstrap {
 }
 
 impl Membership {
-    /// Listens on `listen`, if given. `root` is `None` on the root itself, which alone has a runtime for leases.
+    /// Listens on `listen`, if given. `root` is `None` on the root itself.
     pub fn join(
         &self,
-        (runtime, for_leases): (&Handle, Option<&Handle>),
+        (runtime, for_leases): (&Handle, &Handle),
         driver: &Driver,
         id: EngineId,
         listen: Option<IpAddr>,
@@ -74,7 +74,7 @@ impl Membership {
             silence: self.settings.lease / 4,
             relay: root.map(link_peer),
             memory_bytes: self.memory_bytes,
-            urgent_runtime: for_leases.cloned(),
+            urgent_runtime: Some(for_leases.clone()),
             version: crate::version::version()?,
             ..Options::default()
         };
@@ -145,7 +145,7 @@ impl Outgoing {
         }
     }
 
-    pub fn send(mut self, network: &Network) {
+    pub fn send(mut self, network: &Sender) {
         // An engine whose other messages get nowhere would hold its work for ever. So its lease runs out.
         if self.class == TrafficClass::Urgent && network.is_cut_off_from(self.to.id) {
             return;
@@ -211,11 +211,11 @@ impl Receiver for Driver {
         if largest <= SMALL_BYTES_MAX { self.post(inputs, size) } else { self.hand_in(inputs) }
     }
 
-    fn answer(&self, from: offshoot_link::Peer, message: Bytes) -> Option<Vec<Bytes>> {
-        let ask = Message::decode(message.slice_ref(message.strip_suffix(&[FOR_CORE])?))?;
-        let mut parts = self.grant(from.id, &ask)?.encode();
-        parts.push(Bytes::from_static(&[FOR_CORE]));
-        Some(parts)
+    /// The core gets a copy as an ordinary message, and judges one that can't be read.
+    fn receive_urgent(&self, from: offshoot_link::Peer, bytes: Bytes) {
+        if let Some(message) = bytes.strip_suffix(&[FOR_CORE]).and_then(|it| Message::decode(bytes.slice_ref(it))) {
+            self.renewer().renew(|leases, now| leases.handle(now, core_peer(from), &message));
+        }
     }
 
     fn refused(&self, peer: EngineId, why: String) {

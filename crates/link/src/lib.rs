@@ -23,7 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use keys::RunKeys;
-pub use network::Network;
+pub use network::{Network, Sender};
 pub use options::Options;
 
 /// The longest message. A longer one is dropped and reported through [`Receiver::refused`].
@@ -60,9 +60,9 @@ pub trait Receiver: Send + Sync {
     /// Messages that were read together. Each is the only owner of an allocation of its own size.
     fn receive(&self, from: Peer, messages: Vec<Bytes>);
 
-    /// Takes a message on [`Options::urgent_runtime`], and gives the urgent message to send back. It must never wait.
-    fn answer(&self, _from: Peer, _message: Bytes) -> Option<Vec<Bytes>> {
-        None
+    /// Takes a message on [`Options::urgent_runtime`]. It must never wait.
+    fn receive_urgent(&self, from: Peer, message: Bytes) {
+        self.receive(from, vec![message]);
     }
 
     /// The peer can't be talked to, or a message can't be sent to it, and waiting won't help.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,11 @@ use crate::protocol::{CONTROL, Message, URGENT};
 use crate::{MESSAGE_BYTES_MAX, Options, Peer, Receiver, RunKeys, TrafficClass};
 
 /// One engine's end of all its sessions. Dropping it closes the listener and every connection.
-pub struct Network {
+pub struct Network(Sender);
+
+/// The part of a [`Network`] that sends. A clone doesn't keep the network open.
+#[derive(Clone)]
+pub struct Sender {
     hub: Arc<Hub>,
 }
 
@@ -46,13 +51,27 @@ impl Network {
         if let Some(relay) = hub.relay() {
             hub.with_contact(relay, |contact| contact.wake(&hub, CONTROL));
         }
-        Ok(Network { hub })
+        Ok(Network(Sender { hub }))
     }
 
     pub fn local(&self) -> Peer {
         self.hub.local
     }
 
+    /// Drops what is queued for the peer and closes its connections. `Control` messages get a moment to leave first.
+    /// Messages sent afterwards, in either direction, are delivered as usual.
+    pub fn forget(&self, peer: u64) {
+        self.hub.forget(peer);
+    }
+
+    /// Waits, at most `within`, until all that was sent so far has been handed to its peer's receiver, and all that
+    /// was received has been acknowledged. Peers that are known to be gone aren't waited for.
+    pub async fn flush(&self, within: Duration) {
+        let _ = tokio::time::timeout(within, self.hub.flush()).await;
+    }
+}
+
+impl Sender {
     /// Queues the parts, joined, as one message. It never blocks, and never calls the receiver itself.
     pub fn send(&self, to: Peer, class: TrafficClass, parts: Vec<Bytes>) {
         let message = Message::new(parts);
@@ -85,21 +104,17 @@ impl Network {
         self.hub.is_cut_off_from(peer)
     }
 
-    /// Drops what is queued for the peer and closes its connections. `Control` messages get a moment to leave first.
-    /// Messages sent afterwards, in either direction, are delivered as usual.
-    pub fn forget(&self, peer: u64) {
-        self.hub.forget(peer);
-    }
-
-    /// Waits, at most `within`, until all that was sent so far has been handed to its peer's receiver, and all that
-    /// was received has been acknowledged. Peers that are known to be gone aren't waited for.
-    pub async fn flush(&self, within: Duration) {
-        let _ = tokio::time::timeout(within, self.hub.flush()).await;
-    }
-
     fn refuse(&self, peer: Peer, why: String) {
         let receiver = self.hub.receiver.clone();
         self.hub.spawn(async move { receiver.refused(peer.id, why) });
+    }
+}
+
+impl Deref for Network {
+    type Target = Sender;
+
+    fn deref(&self) -> &Sender {
+        &self.0
     }
 }
 

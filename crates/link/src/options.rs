@@ -22,7 +22,7 @@ pub struct Options {
     /// The engine's memory limit, which sizes buffers and limits the threads for busy connections.
     pub memory_bytes: u64,
     /// Where to accept connections and to carry [`crate::TrafficClass::Urgent`], so that neither waits for a receiver
-    /// that holds up the network's own runtime. Urgent messages that come there go to [`crate::Receiver::answer`].
+    /// that holds up the network's own runtime. Urgent messages that come there go to [`crate::Receiver::receive_urgent`].
     pub urgent_runtime: Option<tokio::runtime::Handle>,
     /// The product's version. Peers of any other are refused.
     pub version: String,

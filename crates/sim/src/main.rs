@@ -63,6 +63,9 @@ struct Arguments {
     /// Engines that are told to leave get notice
     #[arg(long)]
     notice: bool,
+    /// Renew leases beside the cores, and let a freeze be a busy core or many short stops of every engine
+    #[arg(long)]
+    stalls: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -103,6 +106,7 @@ impl Arguments {
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;
         options.gives_notice = self.notice;
+        options.has_stalls = self.stalls;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

@@ -116,6 +116,8 @@ pub struct Options {
     pub dormancy: bool,
     /// Whether engines that are told to leave may first work on for a while.
     pub gives_notice: bool,
+    /// Whether renewals also pass the cores, and a freeze may hold up only a core, or be many short stops of every engine.
+    pub has_stalls: bool,
 }
 
 impl Default for Options {
@@ -130,6 +132,7 @@ impl Default for Options {
             mangled_runs: 0,
             dormancy: false,
             gives_notice: false,
+            has_stalls: false,
         }
     }
 }
@@ -167,6 +170,7 @@ pub struct Scenario {
     /// Whether it is a written program with `duplicate`, whose scripts needn't say so.
     pub has_unmarked_races: bool,
     pub gives_notice: bool,
+    pub has_stalls: bool,
     /// If engines have recorders, and the share of them that have none all the same.
     pub tapes: Option<TapeLimits>,
     pub unfreezable_percent: u64,
@@ -233,6 +237,7 @@ impl Scenario {
             inputs,
             lets,
             gives_notice: options.gives_notice,
+            has_stalls: options.has_stalls,
             has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,

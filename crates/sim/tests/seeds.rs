@@ -105,6 +105,16 @@ fn they_hold_when_commands_share_a_world_outside() {
 }
 
 #[test]
+fn they_hold_when_engines_stall_and_leases_are_renewed_beside_their_cores() {
+    let hazards = [Hazard::Freeze, Hazard::Partition, Hazard::Vanish, Hazard::RootCrash].into();
+    let mut options = Options { has_stalls: true, hazards, ..Options::default() };
+    options.recipe.steps_max = 8;
+    let tally =
+        assert_all_pass(0..SEEDS / 2, &options, "--size 8 --stalls --faults freeze,partition,vanish,root-crash");
+    assert!(["cores kept busy", "short stops", "engines lost"].iter().all(|event| tally.contains_key(*event)));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());

@@ -16,7 +16,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::process::{Child, Command};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce, mpsc, watch};
+use tokio::task::JoinSet;
 
 /// Few, so that a lease never waits behind a queue of starts.
 const STARTS_IN_FLIGHT_MAX: usize = 8;
@@ -144,7 +146,7 @@ pub fn tags_from(first: u64) -> Option<RangeInclusive<u64>> {
 }
 
 impl Guard {
-    pub fn start(runtime: &tokio::runtime::Handle, command: &[OsString], lease: Leases) -> Arc<Self> {
+    pub fn start(runtime: &Handle, for_requests: &Handle, command: &[OsString], lease: Leases) -> Arc<Self> {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let guard = Arc::new(Self {
             requests,
@@ -158,10 +160,12 @@ impl Guard {
             last_breach: Mutex::default(),
             outcome: SetOnce::new(),
         });
-        let (this, command) = (guard.clone(), command.to_vec());
+        let (this, for_requests, command) = (guard.clone(), for_requests.clone(), command.to_vec());
         runtime.spawn(async move {
             let outcome = match start_process(&command).await {
-                Ok((line, child)) => this.run(line, child, outgoing, lease).await.unwrap_or_else(guard_failure),
+                Ok((line, child)) => {
+                    this.run(&for_requests, line, child, outgoing, lease).await.unwrap_or_else(guard_failure)
+                }
                 Err(outcome) => outcome,
             };
             this.alive.store(false, Ordering::Relaxed);
@@ -251,18 +255,23 @@ impl Guard {
     }
 
     async fn run(
-        &self,
+        self: &Arc<Self>,
+        for_requests: &Handle,
         line: GuardLine,
         child: Child,
         outgoing: mpsc::UnboundedReceiver<Outgoing>,
         lease: Leases,
     ) -> io::Result<CommandOutcome> {
+        let (line, mut sending) = (Arc::new(line), JoinSet::new());
+        let (this, same_line) = (self.clone(), line.clone());
+        sending.spawn_on(async move { send_requests(&same_line, outgoing, lease, &this.lease).await }, for_requests);
         tokio::select! {
-            _ = send_requests(&line, outgoing, lease, &self.lease) => {}
+            _ = sending.join_next() => {}
             _ = self.deliver_reports(&line) => {}
             () = self.dismissed.notified() => {}
         }
         self.alive.store(false, Ordering::Relaxed);
+        sending.shutdown().await;
         drop(line);
         self.bury(child).await
     }

@@ -21,7 +21,7 @@ use crate::checkpoints::{CheckpointStore, Path};
 use crate::deadlines::Deadlines;
 use crate::execution::Plans;
 use crate::outbox::Outbox;
-use crate::placement::Grants;
+use crate::placement::Leases;
 use crate::plan::PlanId;
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, Event, MoveReason, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
@@ -92,7 +92,7 @@ pub(crate) struct Coordinator {
     /// Only for subgraphs that have been started more than once.
     attempts: BTreeMap<String, Attempts>,
     losses: losses::Losses,
-    grants: Grants,
+    leases: Leases,
     log_attempts: commands::Starts,
     /// By their engine, and its number for them.
     commands: BTreeMap<(EngineId, u64), commands::RunningCommand>,
@@ -152,7 +152,7 @@ impl Coordinator {
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
             losses: losses::Losses::default(),
-            grants: Grants::default(),
+            leases: Leases::of_root(setup.settings.lease),
             log_attempts: Default::default(),
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
@@ -194,13 +194,13 @@ impl Coordinator {
         self.now = self.now.max(now);
     }
 
-    pub fn grants(&self) -> Grants {
-        self.grants.clone()
+    pub fn leases(&self) -> Leases {
+        self.leases.clone()
     }
 
     /// Whatever lease the root has given the engine ends within one lease from `now`, which this may move on.
     fn stop_granting(&mut self, engine: EngineId) {
-        self.set_time(self.grants.close(engine));
+        self.set_time(self.leases.close(engine));
     }
 
     pub fn poll_directive(&mut self) -> Option<Directive> {

@@ -140,12 +140,12 @@ impl Coordinator {
                 if let Order::Release { engine, .. } = order {
                     self.dismiss(engine, None);
                     self.spare_if_dormant(engine);
-                    self.grants.forget(engine);
+                    self.leases.forget(engine);
                 } else if let Order::Start { .. } | Order::Dormancy(_) = order {
                     self.journal_lease();
                 }
                 if let Order::Start { engine, .. } | Order::Dormancy(DormancyOrder::Wake { engine, .. }) = order {
-                    self.grants.expect(engine);
+                    self.leases.expect(engine);
                 }
                 self.send_order(order);
             }

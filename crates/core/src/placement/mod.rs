@@ -27,8 +27,7 @@ mod waking;
 
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
-pub use lease::Grantor;
-pub(crate) use lease::Grants;
+pub use lease::{Leases, Renewals};
 pub(crate) use pools::{PoolLifetime, PoolUse};
 pub(crate) use remains::Remnant;
 
@@ -36,7 +35,6 @@ use crate::outbox::Outbox;
 use crate::plan::PlanId;
 use crate::{Action, EngineId, Peer, Time};
 use hand_offs::HandOff;
-use lease::Held;
 use offshoot_fleet::Counted;
 use pools::Pool;
 use slotmap::SlotMap;
@@ -123,18 +121,14 @@ pub(crate) struct Placement {
     /// The root is its own.
     parent: Peer,
     lease_length: Time,
-    /// `None` for the root.
-    lease: Option<Held>,
+    leases: Leases,
     /// When to ask for the lease again, and do the other chores of that rhythm.
     next_beat: Time,
-    /// An engine with children also asks for its lease halfway to the next beat.
-    next_extra_ask: Time,
     /// When it last found that its latest beat was a whole lease ago.
     lapsed_at: Option<Time>,
     /// Until when the root's last word that capacity is short holds. It says so again with each beat.
     places_wanted_until: Time,
     children: Counted<BTreeMap<EngineId, Child>>,
-    grants: Grants,
     /// No child's lease runs out before this.
     next_expiry: Time,
     /// When to look for stragglers.
@@ -169,15 +163,13 @@ impl Placement {
             now,
             parent: outbox.root,
             lease_length: lease,
-            lease: (!outbox.is_root()).then(|| Held::new(now, lease)),
+            leases: if outbox.is_root() { Leases::of_root(lease) } else { Leases::of_child(now, lease, outbox.root) },
             outbox,
             events: VecDeque::new(),
             next_beat: now,
-            next_extra_ask: Time::MAX,
             lapsed_at: None,
             places_wanted_until: now,
             children: Counted::default(),
-            grants: Grants::default(),
             next_expiry: Time::MAX,
             next_watch: Time::MAX,
             records: BTreeMap::new(),
@@ -215,7 +207,7 @@ impl Placement {
     pub fn poll_timeout(&self) -> Time {
         self.own_expiry()
             .min(self.next_beat)
-            .min(self.next_extra_ask)
+            .min(self.leases.next_ask())
             .min(self.next_expiry)
             .min(self.next_watch)
             .min(self.vigil.due)

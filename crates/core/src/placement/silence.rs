@@ -41,7 +41,7 @@ impl Placement {
         }
         self.vigil = Vigil { last: self.vigil.last, ..Vigil::default() };
         let mut silent = Vec::new();
-        while let Some((heard, engine)) = self.grants.heard_after(self.vigil.last) {
+        while let Some((heard, engine)) = self.leases.heard_after(self.vigil.last) {
             if now < heard + silence_max {
                 self.vigil.due = heard + silence_max;
                 break;

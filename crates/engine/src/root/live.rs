@@ -3,7 +3,6 @@
 use super::checkpoints::Checkpoints;
 use super::events::{EventFile, Line};
 use super::interruption::Interruption;
-use super::leases::LeaseThread;
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
 use super::records::Records;
@@ -12,6 +11,7 @@ use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::intermittent::{self, Sender};
+use crate::leases::LeaseThread;
 use crate::masking::with_earlier_secrets;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
@@ -109,7 +109,7 @@ impl Live {
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let leases = LeaseThread::start().map_err(cannot("start a thread"))?;
         let (network, me) = membership
-            .join((runtime, Some(&leases.runtime)), &driver, id, Some(listen), None)
+            .join((runtime, &leases.runtime), &driver, id, Some(listen), None)
             .map_err(cannot(&format!("listen on {listen}")))?;
         let is_local = matches!(launch.orchestrator, Orchestrator::Local(_));
         let (commands, slots) = (scratch.commands.clone().filter(|_| is_local), is_local.then(|| scratch.slots()));
@@ -220,7 +220,7 @@ impl Live {
         if root.store.can_be_taken_over() {
             leases.runtime.spawn(ownership.clone().keep(
                 runtime.clone(),
-                core.grantor().expect("it is the root"),
+                core.leases(),
                 root.place.to_string_lossy().into(),
                 launch.bulletin,
             ));

@@ -7,7 +7,6 @@ pub mod events;
 mod images;
 mod interruption;
 mod journal;
-mod leases;
 mod live;
 pub mod logs;
 mod ownership;

@@ -1,7 +1,7 @@
 //! Stops a root whose run may be another's by now. Only a run with its state in object storage can be taken over.
 
 use crate::driver::Driver;
-use offshoot_core::{Grantor, Input, Outcome, Status};
+use offshoot_core::{Leases, Outcome, Status};
 use offshoot_run::take_overs::Bulletin;
 use offshoot_storage::{Ownership, Store};
 use std::path::PathBuf;
@@ -56,14 +56,12 @@ impl Watch {
     ///
     /// A successor waits for one lease, so no engine is granted more than that from when this was last sure. It must
     /// therefore never wait for the core.
-    pub async fn keep(self, runtime: Handle, grantor: Grantor, state: String, bulletin: Option<PathBuf>) {
+    pub async fn keep(self, runtime: Handle, leases: Leases, state: String, bulletin: Option<PathBuf>) {
         // Nothing says how long ago this root took the run, so the first answer is the store's.
         let (mut sure_at, mut has_asked, period) = (offshoot_os::now(), false, self.lease / 4);
         loop {
-            if grantor.hold_run_until(sure_at.saturating_add(self.lease)) {
-                let driver = self.driver.clone();
-                runtime.spawn(async move { driver.hand_in([Input::Tick]) });
-            }
+            let renewals = leases.hold_run_until(sure_at.saturating_add(self.lease));
+            self.driver.renewer().renew(|_, _| renewals);
             tokio::time::sleep((sure_at + period).saturating_sub(offshoot_os::now())).await;
             if self.driver.has_ended() {
                 return;

@@ -5,7 +5,6 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tokio::time::Sleep;
 
 use super::connection::Connection;
@@ -13,9 +12,8 @@ use super::contact::Contact;
 use super::hot::{self, Courtesy, Meter, Place};
 use super::hub::Hub;
 use super::{dial, relay};
-use crate::protocol::{Action, Arrivals, CONTROL, Ending, Message, PIPES_MAX, Signal, Transmitted, URGENT, Violation};
+use crate::protocol::{Action, Arrivals, CONTROL, Ending, PIPES_MAX, Signal, Transmitted, URGENT, Violation};
 use crate::wire::socket;
-use crate::{Peer, TrafficClass};
 
 #[derive(Clone)]
 pub struct PipeTask {
@@ -68,7 +66,7 @@ impl PipeTask {
             drop(released);
             self.contact.progress.notify_waiters();
             if let Some(Action::Dial { patience }) = action {
-                self.hub.spawn(dial::dial(self.clone(), patience));
+                self.spawn(dial::dial(self.clone(), patience));
             }
             tokio::select! {
                 () = self.contact.work[self.pipe].notified() => {}
@@ -188,8 +186,8 @@ impl PipeTask {
         }
         wake.for_each(|pipe| self.contact.wake(&self.hub, pipe));
         match action {
-            Some(Action::Dial { patience }) => drop(self.hub.spawn(dial::dial(self.clone(), patience))),
-            Some(Action::TryDirect { patience }) => drop(self.hub.spawn(dial::try_direct(self.clone(), patience))),
+            Some(Action::Dial { patience }) => self.spawn(dial::dial(self.clone(), patience)),
+            Some(Action::TryDirect { patience }) => self.spawn(dial::try_direct(self.clone(), patience)),
             Some(Action::HangUp(_)) | None => {}
         }
         let moved_bytes = read_bytes + connection.write(&pieces)?;
@@ -211,7 +209,7 @@ impl PipeTask {
         let peer = state.peer;
         drop(state);
         if self.hub.runtime_apart(self.pipe).is_some() {
-            arrivals.messages.into_iter().for_each(|message| self.answer(peer, message));
+            arrivals.messages.into_iter().for_each(|message| self.hub.receiver.receive_urgent(peer, message));
         } else if !arrivals.messages.is_empty() {
             self.hub.receiver.receive(peer, arrivals.messages);
         }
@@ -219,12 +217,8 @@ impl PipeTask {
         Ok((read?, arrivals.signals))
     }
 
-    /// A peer that gets no other message gets no answer. The copy is for a lost packet, which a busy pipe repairs sooner.
-    fn answer(&self, peer: Peer, message: Bytes) {
-        let answer = self.hub.receiver.answer(peer, message).filter(|_| !self.hub.is_cut_off_from(peer.id));
-        let Some(parts) = answer else { return };
-        self.hub.send(peer, TrafficClass::Control, Message::new(parts.clone()));
-        self.hub.send(peer, TrafficClass::Urgent, Message::new(parts));
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.hub.spawn_on(self.hub.runtime_of(self.pipe), task);
     }
 
     fn obey(&self, signal: Signal, connection: &Connection) -> Result<(), Violation> {

@@ -63,8 +63,14 @@ impl World<'_> {
             Hazard::Vanish => self.kill(victim, false),
             Hazard::Freeze => {
                 let until = self.outage();
-                if victim == self.root && self.steps.is_multiple_of(2) {
-                    self.occupy_root();
+                if self.scenario.has_stalls && self.dice.percent(40) {
+                    let longest = self.scenario.settings.lease / self.dice.one_of([2, 4, 8]);
+                    let engines = Vec::from_iter(self.machines.keys().copied());
+                    engines.into_iter().for_each(|engine| self.begin_stutter(engine, longest, until));
+                    return Ok(());
+                }
+                if (victim == self.root || self.scenario.has_stalls) && self.steps.is_multiple_of(2) {
+                    self.occupy(victim);
                 }
                 self.machine(victim).held.get_or_insert_default();
                 self.at(until, Due::Wake(victim));
@@ -134,7 +140,7 @@ impl World<'_> {
 
     pub(super) fn wake(&mut self, engine: EngineId) -> Checked {
         let Some(held) = self.machines.get_mut(&engine).and_then(|machine| machine.held.take()) else { return Ok(()) };
-        self.machine(engine).grantor = None;
+        self.machine(engine).is_only_busy = false;
         self.trace(format_args!("!! #{engine} wakes"));
         // Nothing says that a process which wakes sees its timer before its sockets.
         let timers_last = self.dice.percent(50);

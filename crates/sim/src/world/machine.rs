@@ -3,6 +3,7 @@
 use super::command::Command;
 use super::runner::RunnerTask;
 use super::spool::Spool;
+use super::stalls::LeaseTask;
 use super::{Checked, Due, World};
 use crate::check::{self, Check, Failure};
 use crate::scenario::Plant;
@@ -32,22 +33,23 @@ pub enum Task {
     ReadPage(u64),
     Command(u64),
     Journal,
+    Lease(LeaseTask),
     /// It came due while the engine was frozen.
     Runner(RunnerId, RunnerTask),
 }
 
 pub struct Machine {
-    core: Engine,
+    pub core: Engine,
     /// How far its clock is ahead of the world's.
-    skew: Time,
+    pub skew: Time,
     timer: Option<Time>,
     /// Whether it has had inputs since it was last polled.
     unpolled: bool,
     buffered_bytes: u64,
     /// While it is frozen, what has come due.
     pub held: Option<Vec<Task>>,
-    /// If it isn't frozen but only busy, what still answers asks for leases.
-    pub grantor: Option<offshoot_core::Grantor>,
+    /// Whether that is only its core, and its leases are still renewed.
+    pub is_only_busy: bool,
     /// Whether any message has reached it.
     pub greeted: bool,
     /// When its guard kills its commands, on the world's clock.
@@ -119,7 +121,7 @@ impl World<'_> {
             unpolled: false,
             buffered_bytes: 0,
             held: None,
-            grantor: None,
+            is_only_busy: false,
             greeted: false,
             guarded_until: None,
             runner: None,
@@ -140,13 +142,6 @@ impl World<'_> {
         self.machines.get_mut(&id).expect("the engine is alive")
     }
 
-    /// Holds up the root's core, but not the rest of its process.
-    pub(super) fn occupy_root(&mut self) {
-        let machine = self.machine(self.root);
-        machine.grantor = machine.core.grantor().filter(|_| machine.held.is_none());
-        machine.held.get_or_insert_default();
-    }
-
     pub(super) fn perform(&mut self, id: EngineId, task: Task) -> Checked {
         if let Task::Runner(runner, task) = task {
             return self.run_runner(runner, task);
@@ -155,19 +150,14 @@ impl World<'_> {
             return self.work_on_journal();
         }
         let Some(machine) = self.machines.get_mut(&id) else { return Ok(()) };
-        if let Some(held) = &mut machine.held {
-            let grant = match (&machine.grantor, &task) {
-                (Some(grantor), Task::Input(Input::Message { from, message })) => {
-                    grantor.answer(self.now + machine.skew, from.id, message).map(|grant| (from.id, grant))
-                }
-                _ => None,
-            };
+        if let Some(held) = &mut machine.held
+            && !(machine.is_only_busy && matches!(task, Task::Lease(_)))
+        {
             held.push(task);
-            grant.into_iter().for_each(|(to, grant)| self.send(id, to, grant));
             return Ok(());
         }
         self.guard_commands(id);
-        if !matches!(task, Task::Input(_) | Task::Timer(_) | Task::Journal) {
+        if !matches!(task, Task::Input(_) | Task::Timer(_) | Task::Journal | Task::Lease(_)) {
             self.progress();
         }
         match task {
@@ -184,6 +174,7 @@ impl World<'_> {
             Task::Command(command) => return self.advance_command(id, command),
             Task::Runner(..) => unreachable!("it needs no engine"),
             Task::Journal => return self.work_on_journal(),
+            Task::Lease(task) => return self.renew(id, task),
         }
         Ok(())
     }
@@ -250,14 +241,18 @@ impl World<'_> {
                 self.rest(id);
                 return Ok(());
             };
-            match &action {
-                Action::Send { to, message } => self.trace(format_args!("#{id} > #{} {message:?}", to.id)),
-                _ => self.trace(format_args!("#{id} > {action:?}")),
-            }
-            self.leases.acted(id, &action, self.now, skew)?;
-            self.act(id, action)?;
+            self.check_and_act(id, action, skew)?;
         }
         Err(Failure::new(Check::Liveness, check::SPINNING, format!("on #{id}")))
+    }
+
+    pub(super) fn check_and_act(&mut self, id: EngineId, action: Action, skew: Time) -> Checked {
+        match &action {
+            Action::Send { to, message } => self.trace(format_args!("#{id} > #{} {message:?}", to.id)),
+            _ => self.trace(format_args!("#{id} > {action:?}")),
+        }
+        self.leases.acted(id, &action, self.now, skew)?;
+        self.act(id, action)
     }
 
     fn rest(&mut self, id: EngineId) {

@@ -14,6 +14,7 @@ mod orchestrator;
 mod runner;
 mod scene;
 mod spool;
+mod stalls;
 
 use crate::check::{Effort, Failure, Leases, Record};
 use crate::dice::Dice;
@@ -51,6 +52,7 @@ enum Due {
     Revive(EngineId),
     Terminate(EngineId),
     Wake(EngineId),
+    Stutter(EngineId, stalls::Stutter),
     Heal(u64),
     Ambush(Hazard, EngineId),
     StartRoot,
@@ -208,6 +210,7 @@ impl<'a> World<'a> {
             Due::Boot(engine) => self.boot(engine)?,
             Due::Terminate(engine) => self.kill(engine, true),
             Due::Wake(engine) => self.wake(engine)?,
+            Due::Stutter(engine, stutter) => self.stutter(engine, stutter)?,
             Due::Heal(partition) => self.heal(partition)?,
             Due::Ambush(hazard, victim) => self.spring(hazard, victim)?,
             Due::StartRoot => self.start_root()?,

@@ -1,6 +1,7 @@
 //! Carries encoded messages. Control keeps its order between two engines, and bulk data doesn't.
 
 use super::machine::{Task, peer};
+use super::stalls::LeaseTask;
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure, Lie};
 use crate::mangle::misstate_commit;
@@ -9,12 +10,14 @@ use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Letter {
     from: EngineId,
     to: EngineId,
     bytes: Bytes,
     epoch: u64,
+    /// A copy of a renewal, which keeps no order and doesn't go to the core.
+    is_urgent: bool,
     /// For the checker of leases.
     vouch: Time,
 }
@@ -94,7 +97,11 @@ impl World<'_> {
             link.control_at = time;
         }
         let (bytes, vouch) = (message.encode().concat().into(), self.leases.vouch(from, self.now));
-        let letter = Letter { from, to, bytes, epoch: link.epoch, vouch };
+        let letter = Letter { from, to, bytes, epoch: link.epoch, is_urgent: false, vouch };
+        if self.scenario.has_stalls && message.renews_lease() {
+            let time = self.soon(timing.control);
+            self.at(time, Due::Deliver(Letter { is_urgent: true, ..letter.clone() }));
+        }
         self.at(time, Due::Deliver(letter));
     }
 
@@ -134,7 +141,14 @@ impl World<'_> {
 
     fn hand_over(&mut self, letter: &Letter, message: Message) -> Checked {
         self.leases.received(letter.to, letter.from, letter.vouch);
-        self.perform(letter.to, Task::Input(Input::Message { from: peer(letter.from), message }))
+        let from = peer(letter.from);
+        if letter.is_urgent {
+            return self.perform(letter.to, Task::Lease(LeaseTask::Message(from, message.into())));
+        }
+        if message.renews_lease() && self.machines.get(&letter.to).is_some_and(|it| it.is_only_busy) {
+            self.perform(letter.to, Task::Lease(LeaseTask::Message(from, message.clone().into())))?;
+        }
+        self.perform(letter.to, Task::Input(Input::Message { from, message }))
     }
 
     fn deliver_mangled(&mut self, letter: &Letter, mangled: Mangled, original: Message) -> Checked {

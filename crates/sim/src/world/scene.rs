@@ -251,10 +251,21 @@ impl<'a> Scene<'a> {
         self.world.machine(engine).held.get_or_insert_default();
     }
 
-    /// Keeps the root's core busy until it is thawed.
+    /// Keeps the engine's core busy until it is thawed.
+    pub fn occupy(&mut self, engine: EngineId) {
+        self.world.note_strike(Hazard::Freeze, engine);
+        self.world.occupy(engine);
+    }
+
     pub fn occupy_root(&mut self) {
-        self.world.note_strike(Hazard::Freeze, self.root());
-        self.world.occupy_root();
+        self.occupy(self.root());
+    }
+
+    /// For this long the engine keeps being stopped, each time for a third of `longest_ms` to all of it.
+    pub fn stutter(&mut self, engine: EngineId, longest_ms: u64, milliseconds: u64) {
+        self.world.note_strike(Hazard::Freeze, engine);
+        let until = self.now() + Time::from_millis(milliseconds);
+        self.world.begin_stutter(engine, Time::from_millis(longest_ms), until);
     }
 
     #[track_caller]

@@ -1,4 +1,4 @@
-//! A busy root costs no engine, and a machine that stalls costs time but hardly any attempts.
+//! A busy core costs no engine, and a machine that stalls costs time but hardly any attempts.
 
 use crate::story;
 use offshoot_core::Status;
@@ -34,6 +34,33 @@ fn a_root_that_is_busy_for_several_leases_loses_no_engine_whenever_that_begins()
         run.wait_ms(25_000);
         run.finish();
         assert_eq!((run.engines_lost(), run.most_starts()), (0, 1));
+    });
+}
+
+fn nested() -> Story {
+    story(r#"{ exec(["work"]) on engine() } on engine() | write("data")"#)
+}
+
+#[test]
+fn engines_whose_cores_are_busy_for_two_leases_are_not_lost() {
+    nested().tell(|run| {
+        run.keep_running("work");
+        run.until(|run| run.starts("work") == 1);
+        run.engines().into_iter().for_each(|engine| run.occupy(engine));
+        run.wait_ms(25_000);
+        run.finish();
+        assert_eq!((run.engines_lost(), run.starts("work")), (0, 1));
+    });
+}
+
+#[test]
+fn an_engine_whose_core_is_stuck_is_replaced() {
+    nested().tell(|run| {
+        run.keep_running("work");
+        run.until(|run| run.starts("work") == 1);
+        run.occupy(run.place_of("work").unwrap());
+        run.wait_ms(41_000);
+        assert_eq!((run.engines_lost(), run.starts("work")), (1, 2));
     });
 }
 

@@ -1,4 +1,4 @@
-//! A root whose core is held up still renews leases.
+//! An engine whose core is held up still renews leases.
 
 use crate::support::*;
 use std::fs;
@@ -31,9 +31,9 @@ impl Drop for Held {
 }
 
 /// Holds the threads that give the core its ticks and messages, each where it is asleep and so has no lock.
-fn hold_core(root: u32) -> Vec<Held> {
-    let read = |thread, file| fs::read_to_string(format!("/proc/{root}/task/{thread}/{file}")).unwrap_or_default();
-    let threads = fs::read_dir(format!("/proc/{root}/task")).unwrap();
+fn hold_core(pid: u32) -> Vec<Held> {
+    let read = |thread, file| fs::read_to_string(format!("/proc/{pid}/task/{thread}/{file}")).unwrap_or_default();
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
     let threads = threads.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap());
     let hold = |thread| {
         let mut held = None;
@@ -44,7 +44,7 @@ fn hold_core(root: u32) -> Vec<Held> {
         });
         held
     };
-    threads.filter(|&thread| thread as u32 == root || read(thread, "comm") == "runtime\n").filter_map(hold).collect()
+    threads.filter(|&thread| thread as u32 == pid || read(thread, "comm") == "runtime\n").filter_map(hold).collect()
 }
 
 #[test]
@@ -61,4 +61,21 @@ fn a_root_that_is_busy_for_longer_than_the_lease_loses_no_engine() {
     folder.release("gate");
     run.succeeds().assert_nothing_restarted();
     assert_eq!(folder.text("out"), "done\n");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_parent_and_its_child_that_are_busy_for_longer_than_the_lease_keep_their_command() {
+    let folder = Folder::new();
+    let body = r#"{ sh("hold gate; echo done", freeze: false) on engine() | xor(0) } on engine() | write("out")"#;
+    let mut run = folder.start_body(body, &format!("--lease {LEASE_SECONDS}s"));
+    run.until_held("gate", 1);
+    let held = [1, 2].map(|depth| hold_core(run.engine_at(depth).pid));
+    assert!(held.iter().all(|threads| threads.len() > 2));
+    keep_up_for(LEASE_SECONDS + 1.0);
+    drop(held);
+    folder.release("gate");
+    let ended = run.succeeds();
+    ended.assert_nothing_restarted();
+    assert_eq!((ended.events.of("command_started").len(), &*folder.text("out")), (1, "done\n"));
 }
