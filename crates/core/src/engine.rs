@@ -423,6 +423,11 @@ impl Engine {
         Some(self.coordinator.as_ref()?.experience(complete))
     }
 
+    /// On the root: the time of all the engines that it has asked for.
+    pub fn engine_seconds(&self, now: Time) -> f64 {
+        self.coordinator.as_ref().map_or(0.0, |coordinator| coordinator.engine_seconds(now))
+    }
+
     /// Root only: how `main` has ended, while `finally` is still to start.
     pub fn outcome_before_finally(&self) -> Option<&Outcome> {
         self.coordinator.as_ref()?.outcome_before_finally()

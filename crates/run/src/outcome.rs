@@ -18,6 +18,9 @@ pub struct Ending {
     pub cause: Option<Cause>,
     /// Something has run since the last `finally`.
     pub owes_finally: bool,
+    /// The part of the outcome's `engine_seconds` that no earlier ending had.
+    #[serde(default)]
+    pub added_engine_seconds: f64,
 }
 
 /// What ended a service's root through no fault of the run. The service resumes such a run, so `finally` waits.
@@ -82,26 +85,31 @@ struct Saved {
     cause: Option<Cause>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     owes_finally: bool,
+    /// Without it, the outcome has only the last root's.
+    added_engine_seconds: Option<f64>,
 }
 
 impl Ending {
     pub fn now(outcome: Outcome, cause: Option<Cause>, owes_finally: bool) -> Self {
-        Self { time: seconds(SystemTime::now()), outcome, cause, owes_finally }
+        Self { time: seconds(SystemTime::now()), outcome, cause, owes_finally, added_engine_seconds: 0.0 }
     }
 
     /// `None` while the run goes on, and if its root died.
     pub fn last(state: &Path) -> Option<Self> {
         let path = folder::local(state).join(OUTCOME);
-        let Saved { version, time, outcome, cause, owes_finally } =
+        let Saved { version, time, outcome, cause, owes_finally, added_engine_seconds } =
             serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
         let time = time.or_else(|| path.metadata().ok()?.modified().ok().map(seconds))?;
-        (version == VERSION).then_some(Self { time, outcome, cause, owes_finally })
+        let added_engine_seconds = added_engine_seconds.unwrap_or(outcome.engine_seconds);
+        (version == VERSION).then_some(Self { time, outcome, cause, owes_finally, added_engine_seconds })
     }
 
     /// It need be `durable` only if a service would otherwise resume the run. The journal is the record of the work.
     pub fn save(self, state: &Path, durable: bool) -> io::Result<()> {
-        let Self { time, outcome, cause, owes_finally } = self;
-        let content = serde_json::to_vec(&Saved { version: VERSION, time: Some(time), outcome, cause, owes_finally })?;
+        let Self { time, outcome, cause, owes_finally, added_engine_seconds } = self;
+        let (time, added_engine_seconds) = (Some(time), Some(added_engine_seconds));
+        let content =
+            serde_json::to_vec(&Saved { version: VERSION, time, outcome, cause, owes_finally, added_engine_seconds })?;
         let path = folder::local(state).join(OUTCOME);
         if durable { offshoot_os::replace_private_file(&path, &content) } else { fs::write(path, content) }
     }

@@ -172,3 +172,22 @@ fn a_waiting_run_outlasts_its_replica() {
         assert_eq!(first.read("b.cleaned"), "cancelled\n");
     });
 }
+
+#[test]
+fn the_engine_time_before_an_approval_counts_once() {
+    let service = Service::new(&[]);
+    let id = release(&service, "a", &[]);
+    await_waiting(&service, &id);
+    let seconds = || service.get(&format!("/v1/runs/{id}/status"))["engine_seconds"].as_f64().unwrap();
+    let before = seconds();
+    service.command(&["submit", "--approve", &id, "--wait"], 0);
+    let events = service.text(&format!("/v1/runs/{id}/events"));
+    let events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let added = Vec::from_iter(events.filter_map(|event| event["added_engine_seconds"].as_f64()));
+    assert!(before > 0.0 && added.len() == 2 && added[0] == before && added[1] > 0.0, "{before} {added:?}");
+    let metrics = service.text("/metrics");
+    let metric = metrics.lines().find_map(|line| line.strip_prefix(r#"offshoot_engine_seconds_total{state="used"} "#));
+    for total in [seconds(), metric.unwrap().parse().unwrap()] {
+        assert!((total - added[0] - added[1]).abs() < 1e-6, "{total} {added:?}");
+    }
+}

@@ -333,6 +333,10 @@ impl Coordinator {
         self.release_engine(engine, true);
     }
 
+    pub fn engine_seconds(&self, now: Time) -> f64 {
+        self.broker.engine_seconds(now)
+    }
+
     pub fn experience(&self, complete: bool) -> Past {
         self.broker.experience(complete)
     }

@@ -1,7 +1,7 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
 use super::checkpoints::Checkpoints;
-use super::events::{EventFile, Line};
+use super::events::{EventFile, Line, Totals};
 use super::interruption::Interruption;
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
@@ -57,6 +57,8 @@ pub struct Live {
     has_secrets: bool,
     has_login: bool,
     past: Option<PastFile>,
+    /// What earlier roots have used.
+    earlier: Totals,
     checkpoints: Option<Arc<Checkpoints>>,
 }
 
@@ -205,6 +207,7 @@ impl Live {
                 events_copy = events_copy.map(|copy| copy.rolling(Report::Events.path(folder), launch.log_bytes_max));
             }
         }
+        let earlier = Totals::of_state(&root.state).map_err(cannot("read the run's events"))?;
         let reports_to = launch.outbox.as_ref().map(|_| root.place.to_string_lossy().into_owned());
         let numbering = log_writer.numbering.clone();
         let (writers, journal, log) = Writers::start(
@@ -237,6 +240,7 @@ impl Live {
         if let Some((folder, state)) = launch.outbox.zip(reports_to.as_ref()) {
             start_reporting(root, &folder, state, listen).map_err(cannot("start reporting"))?;
         }
+        root.events.add(Line::RootStarted { engine: id });
         let ports =
             Ports::new((cache, checkpoints.clone()), client, images, root.events.clone(), journal, log, numbering);
         Ok((
@@ -256,6 +260,7 @@ impl Live {
                 has_secrets,
                 has_login,
                 past,
+                earlier,
                 checkpoints: has_checkpoints.then_some(checkpoints),
             },
             Wiring { core, network, runner, tapes: None, root: Some(ports) },
@@ -279,17 +284,22 @@ impl Live {
             has_secrets,
             has_login,
             past,
+            earlier,
             checkpoints,
         } = self;
         root.reception.connect(driver.clone(), root.store(), is_served);
 
+        let recording = root.process.runtime().spawn(earlier.keep_recording(driver.clone(), root.events.clone()));
         let (ending, Wiring { core, network, runner, root: ports, .. }) = driver.run(wiring);
+        recording.abort();
         let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
         let loss = ownership.loss(own.as_ref().map(|outcome| outcome.status));
-        let mut outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
+        let outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
+        let engine_seconds = core.engine_seconds(offshoot_os::now());
+        let (mut outcome, added_engine_seconds) = earlier.complete(Outcome { engine_seconds, ..outcome });
         if let Some(loss) = loss {
             reporting::fall_silent(loss == Loss::Replaced);
         }
@@ -356,12 +366,15 @@ impl Live {
         scratch.remove();
         // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
         if loss != Some(Loss::OutOfTouch)
-            && let Err(error) =
-                offshoot_run::Ending::now(outcome.clone(), cause, cause.is_some()).save(&root.state, is_served)
+            && let Err(error) = (offshoot_run::Ending {
+                added_engine_seconds,
+                ..offshoot_run::Ending::now(outcome.clone(), cause, cause.is_some())
+            })
+            .save(&root.state, is_served)
         {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
-        root.events.close(outcome.clone());
+        root.events.close(outcome.clone(), added_engine_seconds);
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}

@@ -12,7 +12,8 @@
  *   runs_on?: number }} Part
  * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean, partly_shown?: boolean,
  *   printed?: boolean }} Output
- * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null }} Status
+ * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null,
+ *   engine_seconds: number, bytes_redone: number }} Status
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
@@ -25,19 +26,20 @@
  * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" }} Dependency
  * @typedef {{ items?: number[], waits_for?: Dependency[] | null }} Origin Earlier releases recorded neither.
  * @typedef {{ time: number } & (
+ *   | { event: "root_started", engine: number }
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
  *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number,
  *       host?: string } & Origin
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
  *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number,
- *       once?: boolean } & Origin
+ *       once?: boolean, thawed?: boolean } & Origin
  *   | { event: "step_started", name: string, attempt: number, engine: number, step: string }
  *   | { event: "command_finished", name: string, attempt: number, engine: number, outcome: string,
  *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number,
  *       failed_step?: string, tests?: Tests }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
- *   | { event: "run_finished", status: string, subgraph?: string, engine_seconds: number, bytes_redone: number }
+ *   | { event: "run_finished", status: string, subgraph?: string }
  * )} RunEvent
  */
 

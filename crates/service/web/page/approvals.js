@@ -8,8 +8,7 @@ import { moment } from "./format.js";
 export class ApprovalsView {
   #rows = html("div", { class: "scroll approvals" });
   #trouble = html("span", { class: "trouble", role: "alert" });
-  #comment = html("input", { placeholder: "Comment", "aria-label": "Comment" });
-  element = card("Approvals", this.#rows, this.#trouble, this.#comment);
+  element = card("Approvals", this.#rows, this.#trouble);
 
   /** @param {string} path @param {AbortSignal} signal */
   constructor(path, signal) {
@@ -30,7 +29,6 @@ export class ApprovalsView {
       html("div", { class: "bar" }, ...(mayAnswer(approval) ? this.#buttons(approval.name) : [])),
     ]);
     this.element.hidden = approvals.length === 0;
-    this.#comment.hidden = !approvals.some(mayAnswer);
     show(
       this.#rows,
       table(["Name", "Answer", ""], rows, (index) => approvals[index].name),
@@ -48,11 +46,15 @@ export class ApprovalsView {
    */
   async #answer(verb, name) {
     const body = html("p", {}, "The first answer to ", html("code", {}, name), " stands for good.");
-    if ((await ask(`${verb} ${name}?`, [body], ["Don't answer", `${verb} ${name}`])) === 0) return;
+    const input = html("input", { placeholder: "Comment", "aria-label": "Comment" });
+    if ((await ask(`${verb} ${name}?`, [body, input], ["Don't answer", `${verb} ${name}`])) === 0) return;
     show(this.#trouble);
     try {
-      await call(this.path, this.signal, "POST", { name, approve: verb === "Approve", comment: this.#comment.value });
-      this.#comment.value = "";
+      const [approve, comment] = [verb === "Approve", input.value.trim()];
+      /** @type {Approval} */
+      const { answer } = await call(this.path, this.signal, "POST", { name, approve, comment });
+      if (comment && answer?.comment !== comment)
+        show(this.#trouble, `${name} had already been answered, so your comment wasn't recorded: ${comment}`);
     } catch (error) {
       show(this.#trouble, `The answer to ${name} failed: ${/** @type {Error} */ (error).message}.`);
     }

@@ -15,7 +15,6 @@ import { withoutItems } from "./format.js";
  * @property {string} [host]
  * @property {string} [loss] Why it was given up.
  * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
- * @property {Work} [outer] Its parent's hand-off, in which its first one is.
  * @property {Life[]} children
  * @property {Attempt[]} commands Those that ran on it.
  * @typedef {object} Work An attempt at a command or at a hand-off.
@@ -33,8 +32,9 @@ import { withoutItems } from "./format.js";
  * @typedef {Work & {
  *   number: number, inRun: number, inLog: number | null, engine: number, steps: string[], once?: boolean,
  *   exitCode?: number | null, seconds?: number, reason?: string, cpuSeconds?: number, peakBytes?: number,
- *   failedStep?: string, tests?: Tests, lastLine?: string,
- * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots.
+ *   failedStep?: string, tests?: Tests, lastLine?: string, thawed?: boolean, firstStarted: number,
+ * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots. One that is `thawed`
+ *   carries on an earlier root's, which began at `firstStarted`.
  */
 
 /** Each root of a run numbers its engines within a range of its own, and has the first number itself. */
@@ -53,8 +53,8 @@ export class History {
   received = new Map();
   /** @type {{ time: number, path: string, bytes: number }[]} */
   acknowledgements = [];
-  /** Over all roots that lived to say them. */
-  totals = { engineSeconds: 0, bytesRedone: 0 };
+  /** When the first root began, if the events still say so. @type {number | undefined} */
+  began;
   lastTime = 0;
   /** Of the present root. @type {Map<number, Life>} */
   #lives = new Map();
@@ -65,6 +65,9 @@ export class History {
   add(event) {
     const root = this.#rootOf(event);
     switch (event.event) {
+      case "root_started":
+        if (event.engine === 0) this.began = event.time;
+        break;
       case "engine_requested": {
         const queue = this.requests.get(placeOf(event)) ?? [];
         queue.push(newLife(event.subgraph, event.attempt, event.time));
@@ -117,9 +120,10 @@ export class History {
     return [...this.requests.values()].flat().reverse().filter(isOpen).reverse();
   }
 
-  /** No event says that a root has started or died, but its successor's numbers do. @param {RunEvent} event */
+  /** No event says that a root has died, but its successor's numbers do. @param {RunEvent} event */
   #rootOf(event) {
-    const engine = "parent" in event ? event.parent : event.event === "command_started" ? event.engine : undefined;
+    const isStart = event.event === "command_started" || event.event === "root_started";
+    const engine = "parent" in event ? event.parent : isStart ? event.engine : undefined;
     const id = engine === undefined ? undefined : engine - (engine % ENGINES_PER_ROOT);
     let root = this.roots.at(-1);
     if (!root || root.ended !== undefined || (id !== undefined && this.#lives.size > 0 && !this.#lives.has(id))) {
@@ -135,8 +139,6 @@ export class History {
 
   /** @param {RunEvent & { event: "run_finished" }} event @param {Life} root */
   #finish(event, root) {
-    this.totals.engineSeconds += event.engine_seconds;
-    this.totals.bytesRedone += event.bytes_redone;
     const lives = [...this.#lives.values()];
     const commands = lives.flatMap((life) => life.commands);
     for (const command of commands) conclude(command, event.time, "stopped");
@@ -163,7 +165,11 @@ export class History {
     const life = this.#lives.get(engine) ?? root;
     const handOff = life.handOffs.findLast((outer) => isWithin(event, outer));
     const numbers = { number, inLog, inRun: Math.max(inLog, (latest?.inRun ?? 0) + 1) };
-    const attempt = { name, items, waitsFor, life, handOff, started: event.time, ...numbers, engine, steps: [], once };
+    const { time: started, thawed } = event;
+    const frozen = thawed ? attempts.findLast((it) => `${it.items}` === `${items}`) : undefined;
+    if (frozen) frozen.outcome = "carried on";
+    const times = { started, thawed, firstStarted: frozen?.firstStarted ?? started };
+    const attempt = { name, items, waitsFor, life, handOff, ...times, ...numbers, engine, steps: [], once };
     attempts.push(attempt);
     life.commands.push(attempt);
     this.commands.set(name, attempts);
@@ -210,7 +216,6 @@ export class History {
     life.host = event.host;
     life.handOffs.push({ name, items, waitsFor, life, requested: life.requested, started });
     const parent = this.#lives.get(event.parent) ?? root;
-    life.outer = parent.handOffs.findLast((outer) => isWithin({ name, items }, outer));
     parent.children.push(life);
     this.#lives.set(event.engine, life);
     this.engines.push(life);

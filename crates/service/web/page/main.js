@@ -14,6 +14,8 @@ let view = new AbortController();
 async function route() {
   view.abort();
   view = new AbortController();
+  // Its buttons would do nothing.
+  main.replaceChildren();
   const { token, run } = here();
   if (token) {
     keepToken(token);

@@ -9,8 +9,10 @@ import { action, button, html } from "./dom.js";
 export async function offerNewRun(path, signal) {
   /** @type {Program} */
   const { parameters, defaults, secrets } = await call(`${path}/program`, signal);
-  const given = (parameters ?? []).map((parameter) => field(parameter, true));
-  const fields = [...given, ...(defaults ?? []).map((parameter) => field(parameter, false))];
+  if (document.querySelector("dialog[open]")) return;
+  const press = () => startButton.click();
+  const given = (parameters ?? []).map((parameter) => field(parameter, true, press));
+  const fields = [...given, ...(defaults ?? []).map((parameter) => field(parameter, false, press))];
   const hidden = secrets.map((name) => ({ name, input: html("input", { type: "password", autocomplete: "off" }) }));
   const reuse = html("input", { type: "checkbox" });
   const trouble = html("p", { class: "trouble", role: "alert" });
@@ -28,6 +30,7 @@ export async function offerNewRun(path, signal) {
     location.hash = linkTo({ run: run.id });
   }
 
+  const startButton = action("Start", start, trouble);
   /** @type {HTMLDialogElement} */
   const dialog = html(
     "dialog",
@@ -43,7 +46,7 @@ export async function offerNewRun(path, signal) {
     html(
       "div",
       { class: "bar" },
-      action("Start", start, trouble),
+      startButton,
       button("Close", () => dialog.close()),
     ),
   );
@@ -52,17 +55,31 @@ export async function offerNewRun(path, signal) {
   dialog.showModal();
 }
 
-/** The text counts as it stands, unless the default is chosen. @param {string} parameter `NAME=VALUE` @param {boolean} isGiven */
-function field(parameter, isGiven) {
+/**
+ * The text counts as it stands. A default may follow the other parameters, so a field that is left to it is empty.
+ * @param {string} parameter `NAME=VALUE` @param {boolean} isGiven @param {() => void} start
+ */
+function field(parameter, isGiven, start) {
   const [name] = parameter.split("=", 1);
   const value = parameter.slice(name.length + 1);
   const input = html("textarea", { rows: 1, "aria-label": name }, value);
-  const byDefault = html("input", { type: "checkbox", "aria-label": `Default ${name}` });
-  byDefault.checked = !isGiven;
-  input.addEventListener("input", () => (byDefault.checked = false));
   // The field has changed any line ends.
   const untouched = input.value;
-  const entries = () => (byDefault.checked ? [] : [[name, input.value === untouched ? value : input.value]]);
+  let typed = untouched;
+  const byDefault = html("input", { type: "checkbox", "aria-label": `Default ${name}` });
+  const draw = () => {
+    [input.value, input.placeholder] = byDefault.checked ? ["", "The program's default"] : [typed, ""];
+  };
+  byDefault.checked = !isGiven;
+  draw();
+  byDefault.addEventListener("change", draw);
+  input.addEventListener("input", () => ([typed, byDefault.checked, input.placeholder] = [input.value, false, ""]));
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    start();
+  });
+  const entries = () => (byDefault.checked ? [] : [[name, typed === untouched ? value : typed]]);
   const choice = html("label", { class: "bar end" }, byDefault, "default");
   const heading = html("div", { class: "bar" }, html("code", {}, name), choice);
   return { element: html("div", { class: "parameter" }, heading, input), entries };

@@ -111,7 +111,7 @@ class RunView {
       card("Steps", this.steps, this.tally, search("steps")),
       this.stdout?.element ?? "",
       card("Outputs", this.outputs, search("outputs"), ...download),
-      card("Timeline", this.timeline, legend({ ...waits, ...fates, critical: "critical path" })),
+      card("Timeline", this.timeline, legend({ ...waits, ...fates })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
       card("Program", this.source),
     ];
@@ -198,6 +198,7 @@ class RunView {
     this.drawSteps();
     this.program ??= await this.ifSaved("graph");
     this.status = run.status === "queued" ? undefined : await this.ifSaved("status");
+    this.drawFacts(run);
     this.drawOutputs();
     const steps = this.activity.update(this.status?.engines ?? [], performance.now() / 1000);
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
@@ -259,10 +260,9 @@ class RunView {
 
   /** @param {Run} run */
   drawFacts(run) {
-    const { engines, roots } = this.history;
+    const { engines, roots, began } = this.history;
     const lost = engines.filter((engine) => engine.loss).length;
     const hosts = [...new Set(engines.flatMap(({ host }) => host ?? []))];
-    const totals = run.finished_at === null ? undefined : this.history.totals;
     const isResumed = run.queued_at > run.submitted_at && run.started_at !== null;
     const earlier = roots.filter(({ ended }) => isResumed && ended !== undefined && ended < run.queued_at);
     const secondsBefore = earlier.reduce((sum, { requested, ended = 0 }) => sum + ended - requested, 0);
@@ -272,15 +272,17 @@ class RunView {
       Priority: run.priority,
       Group: run.group,
       "Superseded by": run.status !== "succeeded" && run.superseded_by,
-      "In the queue": this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
+      "Began after": isResumed && began !== undefined && duration(began - run.submitted_at),
+      [isResumed ? "Last in the queue" : "In the queue"]:
+        this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
       [run.status === "running" ? "Running for" : "Took"]: timeTaken(run),
       "Before it was resumed": earlier.length > 0 && duration(secondsBefore),
       Engines: engines.length,
       Hosts: hosts.length > HOSTS_NAMED_MAX ? hosts.length : hosts.join(", "),
       Lost: lost,
       "Roots replaced": run.deaths,
-      "Engine time": totals?.engineSeconds && duration(totals.engineSeconds),
-      Redone: totals?.bytesRedone && size(totals.bytesRedone),
+      "Engine time": this.status?.engine_seconds && duration(this.status.engine_seconds),
+      Redone: this.status?.bytes_redone && size(this.status.bytes_redone),
     };
     const known = Object.entries(facts).filter(([, value]) => value);
     show(

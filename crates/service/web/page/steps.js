@@ -45,6 +45,9 @@ export function drawOutcome(attempts, isLive) {
 export function timeOf(attempts, isLive) {
   const last = attempts.at(-1);
   if (!last || (last.seconds === undefined && outcomeOf(last, isLive) !== "running")) return "";
+  if (last.firstStarted < last.started)
+    return `${duration((last.ended ?? now()) - last.firstStarted)}, with a take-over`;
+  if (last.thawed) return "";
   const [seconds, waited] = [last.seconds ?? now() - last.started, (last.fed ?? 0) - last.started];
   if (waited <= 0) return duration(seconds);
   return waited === Infinity

@@ -1,22 +1,20 @@
-// Draws a row for each engine under its parent: its wait, its work, how it ended, and the critical path.
+// Draws a row for each engine under its parent: its wait, its work and how it ended.
 
 /**
  * @import { Run } from "./api.js"
- * @import { History, Life, Work } from "./history.js"
- * @import { Stretch, Waits } from "./waits.js"
+ * @import { History, Life } from "./history.js"
+ * @import { Waits } from "./waits.js"
  * @typedef {{ life: Life, depth: number, waits?: Waits }} Row
  */
 import { empty, html, svg } from "./dom.js";
 import { STATUS_TONES, byName, duration, size } from "./format.js";
 
-/** Beyond these, only rows on the critical path and lost or failed engines are drawn, and only so many of them. */
+/** Beyond these, only lost or failed engines are drawn, and only so many of them. */
 const ROWS_MAX = 300;
 const MARKS_MAX = 300;
-const PATH_NAMES_MAX = 12;
 const TICKS_MAX = 10;
 const TICK_SECONDS = [0.001, 0.005, 0.02, 0.1, 0.2, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 900, 1800, 3600, 21600, 86400];
-const NOT_RECORDED =
-  "An earlier release didn't record what steps waited for. There is no critical path, and any bar may include a wait for input.";
+const NOT_RECORDED = "An earlier release didn't record what steps waited for. Any bar may include a wait for input.";
 
 /**
  * @param {History} history @param {Waits[]} waits One for each root. @param {Run} run @param {number | null} end
@@ -30,44 +28,28 @@ export function drawTimeline(history, waits, run, end, requests) {
   // The first root was there before its first event.
   const { roots } = history;
   Object.assign(roots[0], { requested: start, started: start });
-  const areRecorded = waits.every((it) => it.areRecorded);
-  // Which branch ends last isn't known before the end.
-  const isKnown = areRecorded && run.status !== "running";
-  const paths = isKnown ? roots.map((root, at) => waits[at].criticalPath(root.ended ?? axis.end)) : [];
-  const critical = Map.groupBy(
-    paths.flatMap(({ stretches }) => stretches),
-    ({ life }) => life,
-  );
   const rows = [
     ...roots.flatMap((root, at) => rowsOf(root, 0, waits[at])),
     ...requests.flatMap((life) => rowsOf(life, 1)),
   ];
   const matters = (/** @type {Row} */ { life }, /** @type {number} */ index) =>
-    index < ROWS_MAX || critical.has(life) || fateOf(life, run)[0] === "bad";
+    index < ROWS_MAX || fateOf(life, run)[0] === "bad";
   const shown = rows.filter(matters).slice(0, 2 * ROWS_MAX);
   const note = shown.length < rows.length ? `${rows.length - shown.length} engines not shown` : "";
   return html(
     "div",
     { class: "timeline" },
-    html("p", { class: "path" }, areRecorded ? describePath(paths) : NOT_RECORDED),
+    html("p", { class: "note faint" }, waits.every((it) => it.areRecorded) ? "" : NOT_RECORDED),
     html("div", { class: "faint" }, note),
     svg(
       "svg",
       {},
       ...axis.ticks.map((time) => svg("text", { x: axis.x(time), y: 16 }, time > start ? duration(time - start) : "0")),
     ),
-    ...shown.flatMap((row) => [label(row, run), drawLife(row, critical.get(row.life) ?? [], axis, run)]),
+    ...shown.flatMap((row) => [label(row, run), drawLife(row, axis, run)]),
     html("div", { class: "faint" }, "acknowledged"),
     axis.lane(...drawAcknowledgements(history, axis)),
   );
-}
-
-/** @param {{ steps: Work[], isWhole: boolean }[]} paths One for each root. */
-function describePath(paths) {
-  const names = paths.flatMap(({ steps, isWhole }) => [...(isWhole ? [] : ["unknown"]), ...steps.map((it) => it.name)]);
-  const more = names.length - PATH_NAMES_MAX;
-  if (more > 1) names.splice(PATH_NAMES_MAX / 2, more, `${more} more`);
-  return names.length ? `Critical path: ${names.join(" → ")}` : "";
 }
 
 class Axis {
@@ -86,8 +68,7 @@ class Axis {
 
   /** @param {number} from @param {number} to @param {string} tone @param {string} title */
   bar(from, to, tone, title) {
-    const [y, height] = tone === "critical" ? [19, 3] : [5, 12];
-    const place = { x: this.x(from), width: this.x(this.start + Math.max(0, to - from)), y, height, rx: 2 };
+    const place = { x: this.x(from), width: this.x(this.start + Math.max(0, to - from)), y: 5, height: 12, rx: 2 };
     return svg("rect", { class: tone, ...place }, svg("title", {}, `${title}: ${duration(to - from)}`));
   }
 
@@ -120,16 +101,18 @@ function label({ life, depth }, run) {
   );
 }
 
-/** @param {Row} row @param {Stretch[]} critical @param {Axis} axis @param {Run} run */
-function drawLife({ life, waits }, critical, axis, run) {
+/** @param {Row} row @param {Axis} axis @param {Run} run */
+function drawLife({ life, waits }, axis, run) {
   const { requested, started = axis.end, ended = axis.end } = life;
   const fed = Math.min(ended, Math.max(requested, life.isHeldBack ? ended : (waits?.starvedUntil(life) ?? 0)));
   const bars = [];
   if (requested < fed) bars.push(axis.bar(requested, fed, "starved", "Waiting for input"));
-  if (fed < started) bars.push(axis.bar(fed, started, "wait", "Waiting for an engine"));
+  const isTakenOver = life.commands[0]?.thawed;
+  if (fed < started && isTakenOver) bars.push(axis.bar(fed, started, "stopped", "Still the earlier root's"));
+  else if (fed < started) bars.push(axis.bar(fed, started, "wait", "Waiting for an engine"));
   if (life.started !== undefined && (fed < ended || life.ended))
     bars.push(axis.bar(Math.max(fed, started), ended, ...fateOf(life, run)));
-  return axis.lane(...bars, ...critical.map(({ from, to }) => axis.bar(from, to, "critical", "On the critical path")));
+  return axis.lane(...bars);
 }
 
 /** @param {Life} life @param {Run} run @returns {[tone: string, title: string]} */

@@ -1,16 +1,13 @@
-// Follows what the events say each step waited for: to when its input was ready, and along the critical path.
+// Follows what the events say each step waited for, to when its input was ready.
 
 /**
  * @import { Dependency } from "./api.js"
  * @import { Life, Work } from "./history.js"
- * @typedef {{ life: Life, from: number, to: number }} Stretch
  * @typedef {{ work: Work, until: number, isStreamed: boolean }} Cause What held some work up, and until when.
  */
 
 /** @param {Work} work */
 const endOf = (work) => work.ended ?? Infinity;
-/** @param {Work} work */
-const isCleanUp = (work) => work.name.startsWith("finally/");
 /** With its wait for an engine. @param {Work} work */
 const beginningOf = (work) => work.handOff?.requested ?? work.requested ?? work.started;
 
@@ -33,9 +30,6 @@ function withDescendants(life) {
 export class Waits {
   /** The work in each subgraph, in the order in which it ended. @type {Map<string, Work[]>} */
   #within = new Map();
-  /** @type {Work[]} */
-  #all;
-  #root;
 
   /** Also notes on each command when it was fed. @param {Life} root */
   constructor(root) {
@@ -44,9 +38,8 @@ export class Waits {
     const commands = lives.flatMap((life) => life.commands);
     const withCommands = new Set(commands.flatMap(keysOf));
     const handOffs = lives.flatMap((life) => life.handOffs).filter((it) => !withCommands.has(keyOf(it.name, it.items)));
-    this.#all = [...commands, ...handOffs].sort((a, b) => endOf(a) - endOf(b));
-    this.#root = root;
-    for (const work of this.#all) {
+    const all = [...commands, ...handOffs].sort((a, b) => endOf(a) - endOf(b));
+    for (const work of all) {
       for (const key of keysOf(work)) if (!this.#within.get(key)?.push(work)) this.#within.set(key, [work]);
     }
     for (const command of commands) {
@@ -55,7 +48,7 @@ export class Waits {
       command.fed = Math.max(...makers.map(({ until }) => until));
     }
     /** Earlier releases didn't. */
-    this.areRecorded = this.#all.every(({ waitsFor }) => waitsFor !== undefined);
+    this.areRecorded = all.every(({ waitsFor }) => waitsFor !== undefined);
   }
 
   /** Until when an engine had nothing to work on. @param {Life} life */
@@ -69,56 +62,6 @@ export class Waits {
       return Math.max(Math.min(...streams, first.started), ...(causes.get(false) ?? []).map(({ until }) => until));
     };
     return (commands.length ? commands : [first]).reduce((time, work) => Math.min(time, readyAt(work)), Infinity);
-  }
-
-  /**
-   * From the work that ended last, back through what held each up the longest.
-   * @param {number} end @returns {{ steps: Work[], stretches: Stretch[], isWhole: boolean }}
-   */
-  criticalPath(end) {
-    const root = this.#root;
-    /** @type {[Set<Work>, Stretch[]]} */
-    const [steps, stretches] = [new Set(), []];
-    let [work, time, isWhole] = [this.#last(), end, true];
-    while (work) {
-      steps.delete(work);
-      steps.add(work);
-      /** @type {Work} */
-      const { name, items = [], started, life } = work;
-      const isLeftEarly = endOf(work) > end;
-      // Its earlier attempts, and the hand-offs inside it that it had to outlast.
-      const own = this.#causeOf(work, {
-        name,
-        items,
-        what: work.requested === undefined || isLeftEarly ? "place" : "files",
-      });
-      const around = life.outer ? [{ work: life.outer, until: life.outer.started, isStreamed: false }] : [];
-      const causes = [...around, ...this.#causesOf(work), ...own, ...this.#endOfMain(work)].filter(
-        (cause) => cause.work === life.outer || !steps.has(cause.work),
-      );
-      isWhole = work.waitsFor !== null;
-      /** @type {Cause | undefined} */
-      const cause = isWhole ? causes.sort((a, b) => a.until - b.until).at(-1) : undefined;
-      const waited = cause && !cause.isStreamed ? cause.until : 0;
-      const [from, to] = [isWhole ? Math.max(beginningOf(work), waited) : started, Math.min(endOf(work), end)];
-      stretches.push({ life: root, from: to, to: time }, { life, from, to });
-      end = Math.min(to, cause && cause.work !== life.outer ? cause.until : from);
-      [work, time] = [cause?.work, Math.min(time, from)];
-    }
-    if (isWhole) stretches.push({ life: root, from: root.requested, to: time });
-    return { steps: [...steps].reverse(), stretches: stretches.filter(({ from, to }) => from < to), isWhole };
-  }
-
-  /** What is stopped because the run has succeeded, or another command has failed, held nothing up. */
-  #last(among = this.#all) {
-    const isDecided = !this.#root.outcome || this.#all.some(({ isAtFault }) => isAtFault);
-    return among.findLast(({ outcome }) => !isDecided || outcome !== "stopped");
-  }
-
-  /** All of `finally` waits for that. @param {Work} work @returns {Cause[]} */
-  #endOfMain(work) {
-    const last = isCleanUp(work) && this.#last(this.#all.filter((other) => !isCleanUp(other)));
-    return last && endOf(last) <= work.started ? [{ work: last, until: endOf(last), isStreamed: false }] : [];
   }
 
   /** @param {Work} work */

@@ -58,13 +58,11 @@ test("a live run shows its cuts, rates, attempts, logs and outputs", async () =>
     await see(page, ".timeline rect.bad", "Lost");
     await see(page, ".timeline div", /tests\[1\]\/test.* attempt 2/);
     await see(page, ".graph .step.busy", /zstd.*B\/s/);
-    assert.equal(await page.locator(".timeline rect.critical").count(), 0);
     await see(page, "tr", /dist\/VERSION.*all 6 B/);
     await see(page, "tr", /dist\/app.zst.*not yet/);
     await photograph(page, "run");
     rmSync(hold);
     await see(page, ".heading .badge", "succeeded");
-    await see(page, ".timeline rect.critical");
     await see(page, "tr", /dist\/report.txt.*all 45 B/);
   });
 });
@@ -132,7 +130,7 @@ test("every failed shard is red and first, and its whole log has an address", as
   const id = submit(join(import.meta.dirname, "shards.flow"), "--keep-going", "--name", "forty shards");
   await withPage(`${service}/#token=${token}&run=${id}`, async (page) => {
     await see(page, ".heading .badge", "failed");
-    await see(page, ".timeline rect.critical");
+    await see(page, ".timeline rect.bad");
     const failures = await page.locator(".steps tr:nth-child(-n+3):has(.bad) a").allInnerTexts();
     assert.deepEqual(
       failures.map((name) => /\d+/.exec(name)?.[0]),
@@ -281,7 +279,7 @@ test("a resumed command's log is that of the attempt in the title, and the total
     await see(page, ".log", "broken");
     await page.locator("h1 a").click();
     const events = readFileSync(join(folder, "resumed/events.jsonl"), "utf8").trim().split("\n");
-    const seconds = events.reduce((sum, line) => sum + (JSON.parse(line).engine_seconds ?? 0), 0);
+    const seconds = events.reduce((sum, line) => sum + (JSON.parse(line).added_engine_seconds ?? 0), 0);
     await see(page, ".facts", `Engine time${duration(seconds)}`);
   });
 });

@@ -72,8 +72,7 @@ test("items that share a label each have their own outcome and log", async () =>
   }
 });
 
-test("the critical path follows what each step waited for, and isn't guessed where that wasn't recorded", async () => {
-  // `lint` ends between the others, where going by times would blame it.
+test("a wait for input is told apart, and isn't guessed where that wasn't recorded", async () => {
   runProgram(
     "chain",
     `
@@ -87,16 +86,16 @@ test("the critical path follows what each step waited for, and isn't guessed whe
     "0.3..0.6",
   );
   await withPage(await startServer("view", "chain"), async (page) => {
-    await see(page, ".path", /^Critical path: build\/sh → test\/sh → pack\/sh → ship\/sh$/);
+    await see(page, ".timeline rect.starved");
     await photograph(page, "chain");
-    assert.ok(!(await barsOf(page, "lint/sh")).includes("On the critical path"));
+    assert.ok(!(await barsOf(page, "lint/sh")).includes("Waiting for input"));
     const bars = await barsOf(page, "pack/sh");
-    assert.deepEqual([bars[0], bars.at(-1)], ["Waiting for input", "On the critical path"]);
+    assert.deepEqual([bars[0], bars.at(-1)], ["Waiting for input", "Finished"]);
   });
   storeAsEarlierRelease("chain");
   await withPage(await startServer("view", "chain"), async (page) => {
-    await see(page, ".path", "didn't record");
-    assert.equal(await page.locator(".timeline rect.critical").count(), 0);
+    await see(page, ".timeline .note", "didn't record");
+    assert.equal(await page.locator(".timeline rect.starved").count(), 0);
     assert.equal(await page.locator(".timeline rect.good").count(), 6);
   });
 });
@@ -110,20 +109,6 @@ test("a live hand-off that waits for files isn't said to wait for an engine", as
     await press(page, "Cancel");
     await see(page, ".heading .badge", "cancelled");
   });
-});
-
-test("the critical path goes through items that wait for one another, or for a place", async () => {
-  runProgram(
-    "linked",
-    `
-    let packages = items([{ name: "app", needs: ["lib"] }, { name: "lib", needs: [] }])
-        | each(it => sh("true") on engine(), label: it => it.name, after: it => it.needs, width: 4)
-    let built = packages | sha256()
-    let tests = range(2) | each(n => sh("true", env: { BUILT: built }) on engine(), width: 1)`,
-  );
-  await withPage(await startServer("view", "linked"), (page) =>
-    see(page, ".path", /: packages\[lib\]\S* → packages\[app\]\S* → tests\[0\]\S* → tests\[1\]\S*$/),
-  );
 });
 
 test("an attempt that printed nothing is still there after a resume", async () => {
@@ -292,14 +277,6 @@ test("a run that has only printed has nothing to download", async () => {
     await press(page, "Download");
     await see(page, ".trouble", /^Nothing to download\.$/);
   });
-});
-
-test("the critical path goes on from `finally` to what ended last before it", async () => {
-  const main = `let build = sh("true") on engine()\nlet test = sh("false", after: [build]) on engine()`;
-  runProgram("tidied", `${main} }\ntreatment finally() { let post = sh("true")`);
-  await withPage(await startServer("view", "tidied"), (page) =>
-    see(page, ".path", /^Critical path: build\/sh → test\/sh → finally\/post\/sh$/),
-  );
 });
 
 test("a log says that the middle of a failed command's stdout is left out, whatever is searched for", async () => {

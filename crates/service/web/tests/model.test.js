@@ -6,7 +6,7 @@ import { Activity } from "../page/activity.js";
 import { History } from "../page/history.js";
 import { layOut, within } from "../page/layout.js";
 import { Transcript, coloured, plain } from "../page/transcript.js";
-import { Waits } from "../page/waits.js";
+import { timeOf } from "../page/steps.js";
 
 /** @param {string} story Lines of a time, a verb, an engine, its subgraph and its parent. */
 function historyOf(story) {
@@ -28,29 +28,6 @@ function historyOf(story) {
   return history;
 }
 
-test("the critical path goes through a lost attempt, its successor and the slowest grandchild", () => {
-  const { roots } = historyOf(`
-    0 requested - build
-    0 requested - docs
-    1 started 1 build
-    2 started 2 docs
-    3 finished 2
-    4 lost 1
-    4 requested - build
-    6 started 3 build
-    7 requested - build/a 3
-    7 requested - build/b 3
-    8 started 4 build/a 3
-    9 started 5 build/b 3
-    10 finished 5
-    12 finished 4
-    13 finished 3`);
-  const path = new Waits(roots[0])
-    .criticalPath(14)
-    .stretches.map(({ life, from, to }) => `${from}-${to} ${life.subgraph}`);
-  assert.deepEqual(path.reverse(), ["0-4 build", "4-7 build", "7-12 build/a", "12-13 build", "13-14 root"]);
-});
-
 test("a pool's engine counts its items, and a new root ends the old one's engines", () => {
   const history = historyOf(`
     0 requested - t[0]
@@ -71,6 +48,22 @@ test("a pool's engine counts its items, and a new root ends the old one's engine
     [0, 1, 4, false],
   ]);
   assert.deepEqual([history.roots.length, [...history.requests.values()].flat().length], [2, 1]);
+});
+
+test("a thawed command is timed from its first start", () => {
+  const history = new History();
+  const command = { name: "sh", items: [], attempt: 1 };
+  for (const event of [
+    { time: 0, event: "root_started", engine: 0 },
+    { time: 1, event: "command_started", ...command, engine: 1 },
+    { time: 5, event: "root_started", engine: 1e9 },
+    { time: 9, event: "command_started", ...command, engine: 1e9 + 1, log_attempt: 2, thawed: true },
+    { time: 9, event: "command_finished", ...command, engine: 1e9 + 1, outcome: "succeeded", seconds: 0.001 },
+  ])
+    history.add(JSON.parse(JSON.stringify(event)));
+  const attempts = history.commands.get("sh") ?? [];
+  assert.deepEqual([timeOf(attempts, false), attempts[0].outcome], ["8 s, with a take-over", "carried on"]);
+  assert.deepEqual([history.began, history.roots.map(({ ended }) => ended)], [0, [5, undefined]]);
 });
 
 test("rates are summed over items, and what is handed off counts once", () => {

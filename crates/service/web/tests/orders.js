@@ -51,9 +51,9 @@ test("a waiting run is approved on its page, and the next of its group says why 
   ]) {
     await withPage(address, async (page) => {
       await see(page, ".message", "It waits for the approval of `<b>live`");
+      await page.getByRole("button", { name: answer }).click();
       await page.getByLabel("Comment").fill("<i>looked at it");
       await photograph(page, "approval");
-      await page.getByRole("button", { name: answer }).click();
       await page.getByRole("button", { name: `${answer} <b>live` }).click();
       await see(page, ".heading .badge", status);
       await see(page, ".approvals td", /by token-.*<i>looked at it/);
@@ -93,7 +93,7 @@ test("the time of a run that is cancelled as it waits for an approval has that w
   await withPage(submitText("unanswered", `treatment main() { approval("go") }`), async (page) => {
     await see(page, ".heading .badge", "waiting");
     await page.getByRole("button", { name: "Cancel" }).click();
-    await see(page, ".facts", /In the queue0 msTook[^a-z]*[ms].* with waits/);
+    await see(page, ".facts", /Last in the queue0 msTook[^a-z]*[ms].* with waits/);
   });
 });
 
@@ -107,11 +107,69 @@ test("a new run takes each field as it stands, and a default only where that is 
     const before = JSON.parse(await page.locator(".stdout").innerText());
     await page.getByRole("button", { name: "New run" }).click();
     await page.getByLabel("Default note").check();
+    for (const name of ["end", "tag", "wait", "ports", "pair"]) await page.getByLabel(`Default ${name}`).uncheck();
     await page.getByLabel("end", { exact: true }).fill("");
-    for (const name of ["tag", "wait", "ports", "pair"]) await page.getByLabel(`Default ${name}`).uncheck();
     await photograph(page, "fields");
     await page.getByRole("button", { name: "Start" }).click();
     await see(page, ".stdout", '"end":""');
     assert.deepEqual(JSON.parse(await page.locator(".stdout").innerText()), { ...before, note: null, end: "" });
+  });
+});
+
+test("a new run's form shows no value that it doesn't send", async () => {
+  const program = `treatment main(source: String, suffix: String = "-beta", out: String = "{source}.out") {
+    "[{source}] [{suffix}] [{out}]" | bytes() | stdout()
+  }`;
+  await withPage(submitText("shown", program, "source=src", "suffix=-rc1"), async (page) => {
+    const field = (/** @type {string} */ name) => page.getByLabel(name, { exact: true });
+    await see(page, ".stdout", "[src] [-rc1] [src.out]");
+    await page.getByRole("button", { name: "New run" }).click();
+    await field("Default suffix").check();
+    await field("source").fill("lib");
+    assert.deepEqual([await field("suffix").inputValue(), await field("out").inputValue()], ["", ""]);
+    await field("source").press("Enter");
+    await see(page, ".stdout", "[lib] [-beta] [lib.out]");
+  });
+});
+
+test("a comment goes only with the answer that it was typed for, and one that comes too late is given back", async () => {
+  const address = submitText("commented", `treatment main() { approval("a")\napproval("b")\napproval("c") }`);
+  await withPage(address, async (page) => {
+    const press = (/** @type {string} */ name) => page.getByRole("button", { name, exact: true }).click();
+    const row = (/** @type {string} */ name) => page.locator(`.approvals tr[data-key=${name}]`);
+    await row("a").getByRole("button", { name: "Reject" }).click();
+    await page.getByLabel("Comment").fill("broken");
+    await press("Don't answer");
+    await row("b").getByRole("button", { name: "Approve" }).click();
+    await press("Approve b");
+    await see(page, ".approvals tr[data-key=b]", "approved");
+    assert.doesNotMatch(await row("b").innerText(), /broken/);
+
+    await row("c").getByRole("button", { name: "Approve" }).click();
+    await page.getByLabel("Comment").fill("late");
+    submit("--approve", address.split("run=")[1], "--approval", "c");
+    await press("Approve c");
+    await see(page, ".trouble", "your comment wasn't recorded: late");
+    await press("Cancel");
+  });
+});
+
+test("the first wait in the queue is still shown after an approval", async () => {
+  const hold = `treatment main() { sh("sleep 600") }`;
+  const [ahead, address] = [hold, `treatment main() { approval("go") }`].map((program, at) =>
+    submitText(`queued${at}`, program, "--group=queued"),
+  );
+  const submitted = Date.now();
+  await withPage(ahead, async (page) => {
+    await see(page, ".steps tr", /running.*\b[2-9](\.\d)? s|\d\d(\.\d)? s/);
+    const seconds = (Date.now() - submitted) / 1000;
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await page.goto(address);
+    await see(page, ".heading .badge", "waiting");
+    await page.getByRole("button", { name: "Approve" }).click();
+    await page.getByRole("button", { name: "Approve go" }).click();
+    await see(page, ".heading .badge", "succeeded");
+    const shown = await page.locator(".facts div", { hasText: "Began after" }).locator("dd").innerText();
+    assert.ok(/min/.test(shown) || (!/ms/.test(shown) && parseFloat(shown) >= seconds - 0.05), shown);
   });
 });

@@ -19,6 +19,9 @@ pub fn render(report: &Report) -> String {
         Phase::Running(_) | Phase::Interrupted | Phase::Unknown => json!({}),
     };
     let engines = if let Phase::Running(engines) = &report.phase { &engines[..] } else { &[] };
+    // A root saves its outcome before its last event, and one that couldn't begin has read no events.
+    run["engine_seconds"] = report.totals.engine_seconds.max(run["engine_seconds"].as_f64().unwrap_or(0.0)).into();
+    run["bytes_redone"] = report.totals.bytes_redone.max(run["bytes_redone"].as_u64().unwrap_or(0)).into();
     run["status"] = report.phase.name().into();
     run["engines"] = engines.iter().map(engine).collect();
     run["cache"] = report.cache.to_json();

@@ -9,6 +9,7 @@ mod text;
 use super::service::{ServiceArgs, run_id};
 use crate::error::{Error, Result};
 use offshoot_core::{EngineReport, Outcome, Reply, Request, Status};
+use offshoot_engine::reporting::Totals;
 use offshoot_run::Ending;
 use offshoot_run::approvals::{Approval, Approvals};
 use offshoot_storage::OutputStatus;
@@ -33,6 +34,7 @@ pub struct Args {
 }
 
 struct Report {
+    totals: Totals,
     phase: Phase,
     outputs: Vec<OutputStatus>,
     cache: cache::Lookups,
@@ -95,7 +97,12 @@ pub fn run(args: Args) -> Result {
         outputs.retain(|output| output.complete || output.needed_bytes > 0);
     }
     let approvals = Approvals::of(state).all().map_err(Error::failed_to("read the run's approvals"))?;
-    let report = Report { phase, cache, outputs, approvals };
+    let totals = match &events {
+        Some(fetched) => Totals::of_file(fetched),
+        None => Totals::of_state(&offshoot_run::folder::local(state)),
+    };
+    let totals = totals.map_err(Error::failed_to("read the run's events"))?;
+    let report = Report { phase, cache, outputs, approvals, totals };
     crate::print(match args {
         Args { json: true, .. } => json::render(&report),
         Args { details: true, .. } => text::details(&report),

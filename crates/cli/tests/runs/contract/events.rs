@@ -251,3 +251,31 @@ fn a_run_that_is_cancelled_while_its_events_are_unread_cleans_up() {
         folder.command("bash").args(["-eo", "pipefail", "-c", script]).arg(crate::places::binary()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
+
+#[test]
+fn the_reader_of_a_once_command_waits_for_it() {
+    let program = r#"treatment main() {
+        let deploy = sh("echo a", once: true)
+        let check = deploy | sh("cat")
+    }"#;
+    let events = Folder::new().run(program, "").events;
+    let started = events.of("command_started");
+    let check = started.iter().find(|event| event["name"] == "check/sh").unwrap();
+    assert_eq!(check["waits_for"], serde_json::json!([{ "name": "deploy/sh", "items": [], "what": "stream" }]));
+}
+
+#[test]
+fn engine_seconds_include_those_of_a_root_that_died() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"sh("hold go") on engine()"#, "--lease 2s");
+    let last = |events: &Events| events.of("engine_time").last().and_then(|event| event["engine_seconds"].as_f64());
+    let before = run.wait_for("three seconds of an engine", |events| last(events).filter(|&seconds| seconds >= 3.0));
+    let (state, _) = run.crash();
+    assert!(folder.status(&state)["engine_seconds"].as_f64().unwrap() >= before);
+    folder.release("go");
+    let ended = folder.resume(&state, "").succeeds();
+    let finish = ended.events.of("run_finished")[0];
+    let seconds = finish["engine_seconds"].as_f64().unwrap();
+    assert!(seconds > before && finish["added_engine_seconds"] == seconds, "{finish} after {before}");
+    assert_eq!(folder.status(&state)["engine_seconds"], seconds);
+}

@@ -8,6 +8,9 @@ use std::time::SystemTime;
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Line {
+    RootStarted {
+        engine: EngineId,
+    },
     EngineRequested {
         subgraph: String,
         parent: EngineId,
@@ -90,10 +93,15 @@ pub enum Line {
         bytes: u64,
         complete: bool,
     },
+    EngineTime {
+        engine_seconds: f64,
+    },
     RunFinished {
         status: Status,
         message: String,
         engine_seconds: f64,
+        /// Earlier releases recorded none.
+        added_engine_seconds: Option<f64>,
         bytes_redone: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
         subgraph: Option<String>,
@@ -146,13 +154,13 @@ impl From<Event> for Line {
     }
 }
 
-impl From<Outcome> for Line {
-    fn from(Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. }: Outcome) -> Self {
-        Self::RunFinished { status, message, engine_seconds, bytes_redone, subgraph, exit_code }
-    }
-}
-
 impl Line {
+    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64) -> Self {
+        let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. } = outcome;
+        let added_engine_seconds = Some(added_engine_seconds);
+        Self::RunFinished { status, message, engine_seconds, added_engine_seconds, bytes_redone, subgraph, exit_code }
+    }
+
     pub(super) fn is_encoded_in(line: &[u8]) -> bool {
         serde_json::from_slice::<Self>(line).is_ok()
     }

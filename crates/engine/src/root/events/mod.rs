@@ -4,9 +4,11 @@ mod file;
 mod line;
 mod progress;
 pub(super) mod rotation;
+mod totals;
 
 pub use file::EventFile;
 pub use line::Line;
+pub use totals::Totals;
 
 use crate::driver::Driver;
 use crate::intermittent::idle_time_max;
@@ -107,9 +109,9 @@ impl Events {
     }
 
     /// Adds the last event.
-    pub fn close(&self, outcome: Outcome) {
+    pub fn close(&self, outcome: Outcome, added_engine_seconds: f64) {
         let mut backlog = self.0.backlog.lock();
-        Line::from(offshoot_run::as_parked(outcome)).encode(&mut backlog.lines);
+        Line::run_finished(offshoot_run::as_parked(outcome), added_engine_seconds).encode(&mut backlog.lines);
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
         self.wake_writer(backlog);
@@ -240,7 +242,7 @@ mod tests {
         let (opened, events) = (EventFile::open(file.path(), true).unwrap(), Events::default());
         assert!(EventFile::open(file.path(), false).is_err());
         events.add(Event::EngineLost { engine: 1_000_000_001, reason: "a \"b\"\n".into() }.into());
-        events.close(Outcome::new(Status::NoEngine, "none"));
+        events.close(Outcome::new(Status::NoEngine, "none"), 0.0);
         events.add(Event::EngineFinished { engine: 1 }.into());
         events.write_to(vec![opened], |error| panic!("{error}")).now_or_never().unwrap();
 
@@ -251,7 +253,7 @@ mod tests {
             json!({"event": "earlier"}),
             json!({"event": "engine_lost", "engine": 1_000_000_001, "reason": "a \"b\"\n"}),
             json!({"event": "run_finished", "status": "no_engine", "message": "none", "engine_seconds": 0.0,
-                "bytes_redone": 0}),
+                "added_engine_seconds": 0.0, "bytes_redone": 0}),
         ];
         assert_eq!(lines, expected);
     }

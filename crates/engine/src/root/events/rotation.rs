@@ -1,5 +1,6 @@
 //! Moves the events in a state folder aside, and notes where each file starts so that readers' offsets stay right.
 
+use super::Totals;
 use offshoot_run::folder::EARLIER_EVENTS;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -11,6 +12,9 @@ use std::path::{Path, PathBuf};
 pub struct Rotation {
     pub earlier_start: u64,
     pub start: u64,
+    /// Of the events before `start`, at least.
+    #[serde(default)]
+    pub(super) totals: Totals,
 }
 
 fn note_path(path: &Path) -> PathBuf {
@@ -21,7 +25,7 @@ impl Rotation {
     pub fn of(path: &Path) -> Self {
         match fs::read(note_path(path)).ok().and_then(|note| serde_json::from_slice::<Self>(&note).ok()) {
             Some(noted) if path.with_file_name(EARLIER_EVENTS).exists() => noted,
-            Some(Self { start, .. }) => Self { earlier_start: start, start },
+            Some(noted) => Self { earlier_start: noted.start, ..noted },
             None => Self::default(),
         }
     }
@@ -43,9 +47,9 @@ impl Rotation {
 
 /// The file is copied and emptied, since it is the root's lock.
 pub(super) fn rotate(path: &Path) -> io::Result<()> {
-    let Rotation { start, .. } = Rotation::of(path);
-    Rotation { earlier_start: start, start }.save(path)?;
+    let (Rotation { start, .. }, totals) = (Rotation::of(path), Totals::of_file(path)?);
+    Rotation { earlier_start: start, start, totals }.save(path)?;
     let length = fs::copy(path, path.with_file_name(EARLIER_EVENTS))?;
     File::options().write(true).open(path)?.set_len(0)?;
-    Rotation { earlier_start: start, start: start + length }.save(path)
+    Rotation { earlier_start: start, start: start + length, totals }.save(path)
 }

@@ -8,6 +8,7 @@ mod notice;
 mod outbox;
 mod summary;
 
+pub use super::events::Totals;
 pub use super::events::rotation::Rotation;
 pub use super::rolling::kept_from;
 pub use notice::Notice;

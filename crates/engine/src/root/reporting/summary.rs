@@ -1,9 +1,11 @@
-//! Spares a new root from fetching a long run's log and events, of which it needs only the numbers of the attempts.
+//! Spares a new root from fetching a long run's log and events, of which it needs only its totals and the numbers of
+//! the attempts.
 //!
-//! The summary is a series of [`Numbering`]'s entries. Each segment ends in one more, which says how far the summary now
+//! The summary is a series of the entries of [`Numbering`] and [`Totals`].
+//! Each segment ends in one more, which says how far the summary now
 //! covers the log and the events. It is made from the store alone, so any root may add to it, and none has to.
 
-use super::Report;
+use super::{Report, Totals};
 use crate::root::logs::Numbering;
 use bytes::{Buf, BufMut};
 use futures::future::try_join;
@@ -72,6 +74,7 @@ async fn extend(state: &str) -> Result<()> {
         let (lines, records) =
             try_join(read(&mut events, &mut covered.events), read(&mut log, &mut covered.log)).await?;
         let mut entries = Numbering::summarize(&records, &lines);
+        entries.extend(Totals::summarize(&lines));
         entries.put_u8(Numbering::FOREIGN_ENTRY);
         entries.put_u64_le(covered.events);
         entries.put_u64_le(covered.log);

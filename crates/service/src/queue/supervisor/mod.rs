@@ -327,7 +327,7 @@ impl Supervisor {
         let cause = if is_hosts_fault { Some(Cause::Stopped) } else { cause };
         if let Some(ending) = &ending {
             self.seen_ending = Some(ending.time);
-            self.queue.metrics.add_used_seconds(ending.outcome.engine_seconds);
+            self.queue.metrics.add_used_seconds(ending.added_engine_seconds);
         }
         let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE)
             || matches!(how, Err(Error::Unavailable(_)));
