@@ -4,8 +4,7 @@ use super::{Execution, NodeId, Parent, Producer};
 use crate::plan::{Contents, Step, bodies};
 use crate::streams::ReaderId;
 use crate::{Awaited, Dependency, Origin};
-use offshoot_graph::{Op, OptionKind};
-use offshoot_treatment::Hidden;
+use offshoot_graph::{CommandOption, Op, OptionKind};
 use std::collections::BTreeSet;
 
 /// Bounds the time that a search takes, and the size of its event. One that goes past it gives no answer.
@@ -90,11 +89,11 @@ impl Execution {
                     let gated = node.step().after.and_then(|at| self.frames[node.frame].nodes.get(at as usize));
                     let is_told = |&it: &NodeId| self.nodes.get(it).is_some_and(|node| has_events(node.step()));
                     if let Some(source) = [id].into_iter().chain(gated.copied()).find(is_told) {
-                        found.insert(self.dependency(source, what));
+                        let op = &self.nodes[source].step().node.op;
+                        let is_followed = source != id && matches!(op, Op::Command(it) if it.has(CommandOption::Live));
+                        found.insert(self.dependency(source, if is_followed { Awaited::Stream } else { what }));
                     } else {
-                        let is_stored =
-                            matches!(Hidden::of(&node.step().node.op), Some(Hidden::Stored | Hidden::Follow));
-                        let blocks = if is_stored { 0 } else { node.step().node.blocks.len() };
+                        let blocks = node.step().node.blocks.len();
                         let kinds = std::iter::repeat_n(Awaited::Value, blocks).chain(std::iter::repeat(what));
                         to_visit.extend(node.readers.iter().copied().zip(kinds));
                         if let Parent::Scope { node: scope, .. } = self.frames[node.frame].parent {

@@ -287,9 +287,9 @@ test("a resumed command's log is that of the attempt in the title, and the total
 test("the log of a race is the winner's", async () => {
   runProgram("race", `sh("echo winner >&2")`);
   // The loser of a race, which no timing could be relied on to give.
-  const [started, ...rest] = readFileSync(join(folder, "race/events.jsonl"), "utf8").split("\n");
+  const [began, started, ...rest] = readFileSync(join(folder, "race/events.jsonl"), "utf8").split("\n");
   const loser = JSON.stringify({ ...JSON.parse(started), attempt: 2, engine: 1 });
-  writeFileSync(join(folder, "race/events.jsonl"), [started, loser, ...rest].join("\n"));
+  writeFileSync(join(folder, "race/events.jsonl"), [began, started, loser, ...rest].join("\n"));
   await withLog("race", "sh", async (page) => {
     await see(page, "button[aria-pressed=false]", "Attempt 2");
     await see(page, ".log", "winner");

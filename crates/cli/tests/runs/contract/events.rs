@@ -254,14 +254,13 @@ fn a_run_that_is_cancelled_while_its_events_are_unread_cleans_up() {
 
 #[test]
 fn the_reader_of_a_once_command_waits_for_it() {
-    let program = r#"treatment main() {
-        let deploy = sh("echo a", once: true)
-        let check = deploy | sh("cat")
-    }"#;
-    let events = Folder::new().run(program, "").events;
-    let started = events.of("command_started");
-    let check = started.iter().find(|event| event["name"] == "check/sh").unwrap();
-    assert_eq!(check["waits_for"], serde_json::json!([{ "name": "deploy/sh", "items": [], "what": "stream" }]));
+    for (option, what) in [("once", "value"), ("live", "stream")] {
+        let body = format!("let deploy = sh(\"echo a\", {option}: true)\nlet check = deploy | sh(\"cat\")");
+        let events = Folder::new().start_body(&body, "").succeeds().events;
+        let started = events.of("command_started");
+        let check = started.iter().find(|event| event["name"] == "check/sh").unwrap();
+        assert_eq!(check["waits_for"], serde_json::json!([{ "name": "deploy/sh", "items": [], "what": what }]));
+    }
 }
 
 #[test]
