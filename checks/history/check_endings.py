@@ -10,8 +10,6 @@ from record import STATE_IN_BUCKET, Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
 FIELDS = {
-    "root_started": {"engine"},
-    "engine_time": {"engine_seconds"},
     "engine_requested": {"subgraph", "parent", "attempt"},
     "engine_started": {"engine", "parent", "depth", "pid", "subgraph", "attempt"},
     "engine_lost": {"engine", "reason"},

@@ -61,6 +61,8 @@ class Observer:
 
     def take_events(self, lines: list[bytes]) -> None:
         events = [parse(line) or {"unreadable": repr(line)} for line in lines]
+        # These two tell of no work, and would pass for a sign of it.
+        events = [event for event in events if event.get("event") not in ("root_started", "engine_time")]
         self.history.roots[-1].events += events
         for event in events:
             if event.get("event") == "output_acknowledged":
