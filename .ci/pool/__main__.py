@@ -29,7 +29,7 @@ def options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run(schedule: Schedule, prefixes: list[str], logs: Path, origin: Sample) -> list[Ended]:
+def run(schedule: Schedule, selection: jobs.Selection, logs: Path, origin: Sample) -> list[Ended]:
     running: list[Running] = []
     results: list[Ended] = []
     runnable, noted = 0.0, origin
@@ -49,7 +49,7 @@ def run(schedule: Schedule, prefixes: list[str], logs: Path, origin: Sample) -> 
                     conclude(ended)
                     report.tell(ended, origin)
                     if not ended.fault and process.job.declares:
-                        schedule.add(jobs.choose(jobs.parse(process.declared()), prefixes))
+                        schedule.add(selection.extend(process.declared()))
             while blocked := schedule.blocked():
                 conclude(Ended(blocked[0], f"it needs {blocked[1]}", now, now))
             if job := schedule.start_next(is_core_free=runnable < CORES):
@@ -68,7 +68,8 @@ def run(schedule: Schedule, prefixes: list[str], logs: Path, origin: Sample) -> 
 
 def main() -> int:
     chosen = options()
-    first = jobs.choose(jobs.parse(sys.stdin.read()), chosen.prefixes)
+    selection = jobs.Selection(chosen.prefixes)
+    first = selection.extend(sys.stdin.read())
     if chosen.list:
         print(*(job.name + "/..." * job.declares for job in first), sep="\n")
         return 0
@@ -80,7 +81,7 @@ def main() -> int:
     logs, origin = Path("target/ci-logs").resolve(), Sample.take()
     shutil.rmtree(logs, ignore_errors=True)
     logs.mkdir(parents=True)
-    results = run(schedule, chosen.prefixes, logs, origin)
+    results = run(schedule, selection, logs, origin)
     report.sum_up(results, origin, logs)
     unmatched = [prefix for prefix in chosen.prefixes if not any(it.job.name.startswith(prefix) for it in results)]
     for prefix in unmatched:

@@ -42,19 +42,29 @@ def parse(text: str) -> list[Job]:
     return jobs
 
 
-def choose(jobs: list[Job], prefixes: list[str]) -> list[Job]:
-    """Those whose names start with one of the prefixes, or that may declare such a job, and all that they need."""
-    by_name = {job.name: job for job in jobs}
-    if len(by_name) < len(jobs):
-        raise ValueError("two jobs have one name")
-    wanted = [
-        job.name
-        for job in jobs
-        if any(job.name.startswith(it) or (job.declares and it.startswith(f"{job.name}/")) for it in prefixes)
-    ]
-    for name in wanted:
-        wanted += [need for need in by_name[name].needs if need in by_name and need not in wanted]
-    return [job for job in jobs if job.name in wanted]
+class Selection:
+    """The jobs whose names start with one of the prefixes, or that may declare such a job, and all that they need."""
+
+    def __init__(self, prefixes: list[str]) -> None:
+        self._prefixes = prefixes
+        self._declared: dict[str, Job] = {}
+        self._chosen: set[str] = set()
+
+    def extend(self, declarations: str) -> list[Job]:
+        """Gives the jobs that these add to it."""
+        wanted = []
+        for job in parse(declarations):
+            if self._declared.setdefault(job.name, job) is not job:
+                raise ValueError(f"two jobs have one name: {job.name}")
+            if any(job.name.startswith(it) or job.declares and it.startswith(f"{job.name}/") for it in self._prefixes):
+                wanted.append(job)
+        added = []
+        for job in wanted:
+            if job.name not in self._chosen:
+                self._chosen.add(job.name)
+                added.append(job)
+                wanted += [self._declared[need] for need in job.needs if need in self._declared]
+        return added
 
 
 def read_seconds(path: Path) -> dict[str, float]:

@@ -49,7 +49,7 @@ class Verdicts(unittest.TestCase):
         self.assert_fails("a -- true\na -- true", "two jobs have one name")
 
     def test_a_part_runs_with_what_it_needs(self) -> None:
-        jobs = "a -- true\nb -- false\nc --needs a --declares -- printf 'c/x -- true\\nc/y -- false'"
+        jobs = "a -- true\nb -- false\nc --declares -- printf 'c/x --needs a -- true\\nc/y -- false'"
         self.assertEqual(pool(jobs, "c/x").stdout.splitlines()[-1], "Jobs: 3 passed, 0 failed")
 
 

@@ -37,7 +37,8 @@ CLAIMS = [
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
 _LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in (*WORKLOADS, "recut")]
 # Each release's commit, and the programs that it can run.
-RELEASES = {"e4f34fd": _PROGRAMS, "7c2986b": _LATER_PROGRAMS, "c1bc4a6": _LATER_PROGRAMS, "25e31cf": _LATER_PROGRAMS}
+RELEASES = {"e4f34fd": _PROGRAMS} | dict.fromkeys(["7c2986b", "c1bc4a6", "25e31cf", "616db0ab"], _LATER_PROGRAMS)
+_BEFORE_0_3 = ("e4f34fd", "7c2986b", "c1bc4a6")
 _STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]
 # One seed in this many takes any program. The others draw again until theirs must resume.
 _ANY_PROGRAM_EVERY = 4
@@ -74,7 +75,7 @@ class UpgradeSession(Session):
             text = _write_for(release, plan.workload, must_resume)
             text += " s3://" * (IN_BUCKET in traits) + " --reuse" * ("reuses" in plan.workload.traits)
             self._changes = changes.used(release, text)
-            is_too_new = release != "25e31cf" and any(
+            is_too_new = release in _BEFORE_0_3 and any(
                 f"{option}:" in text
                 for option in ("checkpoint", "dependency_folders", "retain", "restart", "item_files")
             )
@@ -195,7 +196,7 @@ def _write_for(release: str, workload: Workload, must_resume: bool) -> str:
     workload.program = Path(workload.program.name)
     files[str(workload.program)] = text
     for name in files:
-        if release != "25e31cf":
+        if release in _BEFORE_0_3:
             files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name]).replace('"$OFFSHOOT_EMIT"', "/dev/null")
         if release == "e4f34fd" and must_resume:
             # It is what `sh` meant there.
