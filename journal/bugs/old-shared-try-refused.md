@@ -1,8 +1,6 @@
 # old-shared-try-refused
 
-Status: open
-Part: 3
-Summary: `resume` refuses a run of `e4f34fd` in which two callers shared an `each` with `keep_going` that had no items.
+Status: fixed
 
 - **Found by:** a model, by reading, while it made stored runs of `e4f34fd` resume ([compiler](../compiler.md)). Another made it show.
 - **How it shows:** `resume` refuses a run of `e4f34fd` with "the journal belongs to a different program". It takes an `each` with
@@ -14,4 +12,4 @@ Summary: `resume` refuses a run of `e4f34fd` in which two callers shared an `eac
 - **Tried:** Passing over the check of the layout was weighed. The steps inside that body have other numbers, so a checkpoint or
   the claim of a `once` command could be taken for another step's. Telling that the difference is confined to a body with no
   records would take that release's wrong graph, compiled and planned again.
-- **Test.** `checks/open-bugs/tests/old-shared-try-refused`, which is expected to fail.
+- **Fix.** [The rule for older releases](../rule-older-releases.md): any such run is refused by name, for its `keep_going`, and its own release finishes it.

@@ -1,8 +1,6 @@
 # upgrade-unisolates-queued-run
 
-Status: open
-Part: 1
-Summary: 0.3.0 with --isolate accepts a run. If this release is then started without that option, it runs that team's program as root with no sandbox. Needs root and slirp4netns.
+Status: fixed
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** 0.3.0 with --isolate accepts a run, but has begun none with that option. If this release is then
@@ -12,4 +10,5 @@ Summary: 0.3.0 with --isolate accepts a run. If this release is then started wit
   a setting that 0.3.0 never wrote to SQLite.
 - **Tried.** The service now goes by the state of the last run that 0.3.0 began, and refuses to start if that was isolated
   (`checks/cases/upgrade-keeps-queued-runs-isolated`). If it began none, nothing in its data tells.
-- **Test.** `checks/open-bugs/tests/upgrade-unisolates-queued-run`, which is expected to fail.
+- **Fix.** [The rule for older releases](../rule-older-releases.md): without `--isolate`, such a run starts only if its team is the service's only one, which could give itself those rights anyway.
+- **Test.** `checks/cases/upgrade-unisolates-queued-run`.

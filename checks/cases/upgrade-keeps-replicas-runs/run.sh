@@ -1,11 +1,11 @@
 #!/bin/bash
-# Two replicas, an orchestrator and a host of 0.3.0 are upgraded with runs of every kind in PostgreSQL and a bucket: once
+# Two replicas, an orchestrator and a host of an earlier release are upgraded with runs of every kind in PostgreSQL and a bucket: once
 # one process at a time, and once all together. --releases finishes the old runs.
 . "$(dirname "$0")/../lib.sh"
-OLD=${OFFSHOOT_25E31CF:-}; [ -x "$OLD" ] || { echo "OFFSHOOT_25E31CF must name offshoot 0.3.0"; exit 99; }
+[ -x "${OFFSHOOT_25E31CF:-}" ] && [ -x "${OFFSHOOT_616DB0AB:-}" ] || { echo "it needs offshoot 0.3.0 and 0.4.0"; exit 99; }
 export OFFSHOOT_SERVICE_TOKEN=0123456789abcdef0123456789abcdef
 (umask 077; echo "$OFFSHOOT_SERVICE_TOKEN" > token)
-start_postgres rolling together; start_s3
+start_postgres db7400 db7500 db7600; start_s3
 
 cat > build.flow <<'FLOW'
 treatment main(at: String, name: String, key: Secret) {
@@ -55,12 +55,12 @@ orchestrator() {  # PROGRAM
 }
 host() {  # PROGRAM
     : > host.log
-    bg "$1" host "tls://127.0.0.1:$base" --token-file ../token --name host --scratch "$PWD/host" ${keeps:+--releases host.releases} >> host.log 2>&1
+    bg "$1" host "tls://127.0.0.1:$base" --token-file ../token --name host --scratch "$PWD/host" --releases host.releases >> host.log 2>&1
     pid[host]=$LAST; until_ 'grep joined host.log'
 }
 replica() {  # PROGRAM PORT
-    bg "$1" serve --data "data$2" --listen "127.0.0.1:$2" --token-file ../token --database "$POSTGRES/$mode" --state "s3://test/$mode" \
-        --orchestrator "tls://127.0.0.1:$base" --orchestrator-token-file "$W/token" ${keeps:+--releases "releases$2"} >> "serve$2.log" 2>&1
+    bg "$1" serve --data "data$2" --listen "127.0.0.1:$2" --token-file ../token --database "$POSTGRES/db$base" --state "s3://test/$base" \
+        --orchestrator "tls://127.0.0.1:$base" --orchestrator-token-file "$W/token" --releases "releases$2" >> "serve$2.log" 2>&1
     pid[$2]=$LAST; until_ "api $2 runs -f"
 }
 stop_root() {  # RUN
@@ -68,10 +68,10 @@ stop_root() {  # RUN
     until_ "! grep -E '^State:\s[^Z]' /proc/$root/status"
 }
 
-trial() {  # MODE FIRST_PORT
-    mode=$1 base=$2 a=$(($2 + 2)) b=$(($2 + 3)) keeps=yes PIDS=
+trial() {  # MODE FIRST_PORT EARLIER_PROGRAM
+    mode=$1 base=$2 a=$(($2 + 2)) b=$(($2 + 3)) OLD=$3 PIDS=
     trap 'kill -9 $PIDS 2> /dev/null' EXIT
-    declare -A id pid; mkdir "$mode"; cd "$mode"; head -c 1500000 /dev/urandom > source
+    declare -A id pid; mkdir "$base"; cd "$base"; head -c 1500000 /dev/urandom > source
 
     orchestrator "$OLD"; host "$OLD"; replica "$OLD" $a; replica "$OLD" $b
     touch failed.fails
@@ -130,8 +130,8 @@ trial() {  # MODE FIRST_PORT
     expect "the runs that changed their release" "" "$(grep -h 'changes its release' serve*.log)"
 }
 
-bg trial rolling 7400; rolling=$LAST
-bg trial together 7500; wait $LAST; verdict=$?
-wait $rolling || exit
-[ $verdict = 0 ] || exit $verdict
-echo "every run is whole after both upgrades"
+bg trial rolling 7400 "$OFFSHOOT_616DB0AB"; trials=$LAST
+bg trial together 7500 "$OFFSHOOT_616DB0AB"; trials+=" $LAST"
+bg trial rolling 7600 "$OFFSHOOT_25E31CF"; trials+=" $LAST"
+for trial in $trials; do wait $trial || exit; done
+echo "every run is whole after each upgrade"

@@ -62,9 +62,12 @@ fn confinement(ticket: &Ticket, bootstrap: &Bootstrap) -> Option<Confinement> {
     ticket.exposed.clone().map(|exposed| Confinement { exposed, ..of_run.clone().unwrap_or_default() }).or(of_run)
 }
 
-/// Whether this process's commands see no more than a later root allows. Their sandboxes can't be changed.
-fn is_sandboxed_within(allowed: &Confinement) -> bool {
-    offshoot_storage::confinement::current().is_some_and(|own| own.exposes_no_more_than(allowed))
+/// Whether this process has just the rights that a later root gives. Its own can't be changed.
+fn has_same_rights(given: Option<Confinement>) -> bool {
+    match (offshoot_storage::confinement::current(), given) {
+        (Some(own), Some(given)) => own.grants_the_same_as(&given),
+        (own, given) => own.is_none() && given.is_none(),
+    }
 }
 
 /// An engine that is started twice on one machine must leave the first one's folder alone.
@@ -140,7 +143,7 @@ impl Child<'_> {
                 return Ok(orphaned);
             };
             (engine, bootstrap) = (posting.engine, read_bootstrap(&posting.bootstrap)?);
-            if !confinement(self.ticket, &bootstrap).iter().all(is_sandboxed_within) {
+            if !has_same_rights(confinement(self.ticket, &bootstrap)) {
                 self.runtime.block_on(runner.shutdown(false));
                 return Ok(orphaned);
             }

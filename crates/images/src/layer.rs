@@ -22,8 +22,6 @@ const OPAQUE_NAME: &[u8] = b".wh..opq";
 const OPAQUE_ATTRIBUTE: &str = "user.overlay.opaque";
 /// On a folder that the archive has no entry or whiteout for. Overlayfs ignores it, and shows no attribute with its own prefix.
 const IMPLIED_ATTRIBUTE: &str = "user.overlay.offshoot.implied";
-/// On the top of every layer but those that 0.3.0 has unpacked.
-const EXACT_ATTRIBUTE: &str = "user.overlay.offshoot.exact";
 /// An entry's names and attributes are read into memory.
 const HEADER_BYTES_MAX: u64 = 1 << 20;
 
@@ -32,8 +30,6 @@ pub fn unpack(archive: impl Read, folder: &Path) -> io::Result<()> {
     let layer = Layer { root: File::open(folder)?, keeps_owners: rustix::process::geteuid().is_root() };
     // Its files must not inherit a group, which an ordinary user's container wouldn't know.
     fs::fchmod(&layer.root, Mode::from_raw_mode(0o755))?;
-    // A file system that refuses this has none of the marks that it vouches for.
-    _ = mark(&layer.root, EXACT_ATTRIBUTE);
     let room = Cell::new(HEADER_BYTES_MAX);
     let reader = OneLineAttributes::new(BufReader::with_capacity(128 << 10, archive));
     let mut archive = tar::Archive::new(Rationed { reader, room: &room });
@@ -57,24 +53,6 @@ pub fn hides_all_below(folder: &Path) -> bool {
 /// Whether the archive left the folder's mode, owner and time to lower layers.
 pub fn is_implied(folder: &Path) -> bool {
     fs::getxattr(folder, IMPLIED_ATTRIBUTE, &mut [0; 1]).is_ok()
-}
-
-/// Whether 0.3.0 has unpacked it, and left the marks that it gave both to an emptied folder and to one that replaced a whiteout.
-pub fn is_ambiguous(layer: &Path) -> io::Result<bool> {
-    if fs::getxattr(layer, EXACT_ATTRIBUTE, &mut [0; 1]).is_ok() {
-        return Ok(false);
-    }
-    let mut folders = vec![layer.to_owned()];
-    while let Some(folder) = folders.pop() {
-        if hides_all_below(&folder) && is_implied(&folder) {
-            return Ok(true);
-        }
-        for entry in folder.read_dir()? {
-            let entry = entry?;
-            folders.extend(entry.file_type()?.is_dir().then(|| entry.path()));
-        }
-    }
-    Ok(false)
 }
 
 struct Rationed<'a, R> {

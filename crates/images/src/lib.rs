@@ -42,10 +42,6 @@ mod layer {
     pub fn hides_all_below(_folder: &Path) -> bool {
         false
     }
-
-    pub fn is_ambiguous(_layer: &Path) -> io::Result<bool> {
-        Ok(false)
-    }
 }
 
 #[cfg(not(target_os = "linux"))]

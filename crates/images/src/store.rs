@@ -1,13 +1,12 @@
 //! A machine's images, which all of one user's engines share.
 //!
 //! - `documents/HEX` is a manifest or a configuration. It is checked whenever it is read.
-//! - `layers/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
-//! - `layers/HEX.seal` has a hash of that tree, or one from each pull that raced. A layer that matches none is pulled again.
-//! - `layers/HEX.part` is one that is being unpacked or removed, or was when its process died.
-//! - `layers/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
-//! - `layers/HEX.pull` is locked by the one who pulls it. If that one stands still, the next has `pull1` and `part1`.
-//! - `layers/exact-HEX` stands in for a layer that 0.3.0 has left ambiguous, and may still be using.
-//! - `layers/cover-HEX` is the cover of a list of layers. It is sealed, locked and removed like a layer.
+//! - `LAYERS/HEX` is an unpacked layer. It gets that name only once it is whole and synced.
+//! - `LAYERS/HEX.seal` has a hash of that tree, or one from each pull that raced. A layer that matches none is pulled again.
+//! - `LAYERS/HEX.part` is one that is being unpacked or removed, or was when its process died.
+//! - `LAYERS/HEX.lock` is locked, shared, by all who use the layer or wait for it. Its time is that of the last use.
+//! - `LAYERS/HEX.pull` is locked by the one who pulls it. If that one stands still, the next has `pull1` and `part1`.
+//! - `LAYERS/cover-HEX` is the cover of a list of layers. It is sealed, locked and removed like a layer.
 
 use crate::digest::Digest;
 use crate::manifest::{Config, Descriptor, Manifest};
@@ -26,6 +25,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 const FOLDER_VARIABLE: &str = "OFFSHOOT_IMAGE_STORE";
+/// It is named for its format, and gets a new number whenever a layer or a cover would come out differently.
+const LAYERS: &str = "layers-2";
+/// Nothing is read from these. What earlier releases have stopped using is removed.
+const EARLIER_LAYERS: [&str; 1] = ["layers"];
 const CONFIG_BYTES_MAX: u64 = 4 << 20;
 const NESTED_INDEXES_MAX: usize = 8;
 const PULLS_AT_ONCE: usize = 4;
@@ -97,7 +100,7 @@ impl Store {
         let caches =
             variable("XDG_CACHE_HOME").unwrap_or_else(|| std::env::home_dir().unwrap_or("/".into()).join(".cache"));
         let folder = std::path::absolute(variable(FOLDER_VARIABLE).unwrap_or(caches.join("offshoot/images")))?;
-        for part in ["documents", "layers"].map(|name| folder.join(name)) {
+        for part in ["documents", LAYERS].map(|name| folder.join(name)) {
             let why = match offshoot_os::create_private_dir(&part).and_then(|()| part.metadata()) {
                 Ok(metadata) if offshoot_os::is_own_file(&metadata) => continue,
                 Ok(_) => "it belongs to another user".into(),
@@ -136,8 +139,9 @@ impl Store {
         }
         layers.insert(0, self.cover(&layers).await?);
         if source.registry.get().is_some() {
-            let all = self.folder.join("layers");
-            tokio::task::spawn_blocking(move || remove_unused(&all)).await?;
+            let folders = [LAYERS].into_iter().chain(EARLIER_LAYERS).map(|name| self.folder.join(name));
+            let folders = Vec::from_iter(folders);
+            tokio::task::spawn_blocking(move || folders.iter().for_each(|folder| remove_unused(folder))).await?;
         }
         Ok(Unpacked { layers, env, is_damaged: false.into() })
     }
@@ -171,15 +175,6 @@ impl Store {
     }
 
     async fn layer(&self, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
-        let held = self.layer_at(layer.digest.hex(), source, layer).await?;
-        let folder = held.folder.clone();
-        match tokio::task::spawn_blocking(move || layer::is_ambiguous(&folder)).await?? {
-            true => self.layer_at(&format!("exact-{}", layer.digest.hex()), source, layer).await,
-            false => Ok(held),
-        }
-    }
-
-    async fn layer_at(&self, place: &str, source: &Source<'_>, layer: &Descriptor) -> io::Result<HeldLayer> {
         let (name, mut fetched) = (layer.digest.to_string(), None);
         let pull = async {
             let (blob, layer) = (self.fetch(source, layer, source.exchange).await?, layer.clone());
@@ -188,7 +183,7 @@ impl Store {
                 move |part: &Path| layer::unpack(layer.decompress(blob.reader()?)?, part).map(|()| blob.keep());
             Ok(Box::new(unpack) as Fill)
         };
-        let held = hold(self.folder.join("layers").join(place), pull).await;
+        let held = hold(self.folder.join(LAYERS).join(layer.digest.hex()), pull).await;
         let exchange = source.exchange.filter(|_| fetched.is_none()).cloned();
         let kept = tokio::task::spawn_blocking(move || Blob::offer_kept(&exchange?, &name)).await?;
         let held = held.map(|held| HeldLayer { _offered: kept.map(Arc::new).or(fetched), ..held });
@@ -210,14 +205,11 @@ impl Store {
     }
 
     async fn cover(&self, layers: &[HeldLayer]) -> io::Result<HeldLayer> {
-        /// A new number retires the covers that have been made.
-        const GENERATION: u8 = 2;
         let folders = Vec::from_iter(layers.iter().map(|layer| layer.folder.clone()));
         let names = PathBuf::from_iter(folders.iter().filter_map(|folder| folder.file_name()));
-        let names = names.join(GENERATION.to_string());
         let name = format!("cover-{}", Digest::of(offshoot_os::path_bytes(&names)).hex());
         let fill: Fill = Box::new(move |part| cover::make(&folders, part));
-        hold(self.folder.join("layers").join(name), async { Ok(fill) }).await
+        hold(self.folder.join(LAYERS).join(name), async { Ok(fill) }).await
     }
 }
 
@@ -260,22 +252,13 @@ fn put_in_place(part: &Path, layer: &Path) -> io::Result<()> {
     if layer.exists() {
         return remove_tree(part);
     }
-    let append_hash = |path: &Path| -> io::Result<()> {
-        let mut file = File::options().append(true).create(true).open(path)?;
-        file.write_all(&hash)?;
-        file.sync_all()
-    };
-    append_hash(&seal_path)?;
+    let mut seals = File::options().append(true).create(true).open(seal_path)?;
+    seals.write_all(&hash)?;
+    seals.sync_all()?;
     match fs::rename(part, layer) {
-        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => return remove_tree(part),
-        renamed => renamed?,
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => remove_tree(part),
+        renamed => renamed,
     }
-    // 0.3.0 takes a layer with two hashes for a damaged one.
-    if fs::read(&seal_path)? != hash {
-        append_hash(part)?;
-        fs::rename(part, &seal_path)?;
-    }
-    Ok(())
 }
 
 /// A shortage is an error, since it says nothing of the layer.

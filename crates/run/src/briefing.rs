@@ -119,7 +119,8 @@ impl Briefing {
         tenancy.map_err(|error| Error::invalid(format!("cannot watch the root's lock: {error}")))?;
         let Some(mut confinement) = self.confinement.clone() else { return Ok(()) };
         let own = self.own_directory.as_ref().and_then(|(_, here)| here.canonicalize().ok());
-        confinement.places.extend(own.iter().map(|folder| folder.to_string_lossy().into()));
+        confinement.own_folder = own.as_ref().map(|folder| folder.to_string_lossy().into());
+        confinement.places.extend(confinement.own_folder.clone());
         confine(confinement);
         own.iter().try_for_each(|folder| check_links_in(folder)).map_err(|fault| Error::invalid(fault.to_string()))
     }

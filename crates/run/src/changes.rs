@@ -12,6 +12,7 @@ use offshoot_graph::CommandOption::{
 use offshoot_graph::Release::{self, V0_1, V0_2, V0_3, V0_4, V0_5};
 use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, OnFailure, Op, Program, Shape, Type, Value};
 use offshoot_treatment::Hidden;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 struct Change {
     /// The first release with the new meaning.
@@ -152,8 +153,16 @@ impl Record {
     }
 }
 
+static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
+
+/// Whether this root has refused its run.
+pub(crate) fn has_refused() -> bool {
+    HAS_REFUSED.load(Ordering::SeqCst)
+}
+
 /// `problem` completes "its program".
 pub(crate) fn refusal(release: Release, problem: &str) -> Error {
+    HAS_REFUSED.store(true, Ordering::SeqCst);
     Error::invalid(format!(
         "this run is from offshoot {release}, and its program {problem}\nNothing was changed. Finish it with offshoot {}, \
          or start a new run",
@@ -314,7 +323,23 @@ fn has_unused_part(run: &Usage) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::may_hide_failure;
+    use super::*;
+
+    #[test]
+    fn treatments_written_in_rust_go_on_only_where_their_version_is_recorded() {
+        let refusal = |edition: &str, calls_own_treatments| {
+            let sources =
+                serde_json::json!({ "main": "p", "files": { "p": "treatment main() {}" }, "edition": edition });
+            let record = serde_json::json!({
+                "id": "", "sources": sources, "arguments": [], "options": {}, "working_directory": "/",
+            });
+            let record: Record = serde_json::from_value(record).unwrap();
+            let program = record.sources.compile(&Default::default()).unwrap();
+            record.check_unchanged(&program, None, calls_own_treatments).err().map(|error| error.to_string())
+        };
+        assert!(refusal("0.3.0", true).unwrap().contains("treatments written in Rust"));
+        assert_eq!([refusal("0.3.0", false), refusal("0.4.0", true)], [None, None]);
+    }
 
     #[test]
     fn only_a_script_of_plain_commands_has_kept_its_meaning() {

@@ -21,6 +21,9 @@ pub struct Ending {
     /// The part of the outcome's `engine_seconds` that no earlier ending had.
     #[serde(default)]
     pub added_engine_seconds: f64,
+    /// Its root refused it, since an earlier release began or accepted it.
+    #[serde(default)]
+    pub is_left_to_its_release: bool,
 }
 
 /// What ended a service's root through no fault of the run. The service resumes such a run, so `finally` waits.
@@ -87,29 +90,52 @@ struct Saved {
     owes_finally: bool,
     /// Without it, the outcome has only the last root's.
     added_engine_seconds: Option<f64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_left_to_its_release: bool,
 }
 
 impl Ending {
     pub fn now(outcome: Outcome, cause: Option<Cause>, owes_finally: bool) -> Self {
-        Self { time: seconds(SystemTime::now()), outcome, cause, owes_finally, added_engine_seconds: 0.0 }
+        Self {
+            time: seconds(SystemTime::now()),
+            outcome,
+            cause,
+            owes_finally,
+            added_engine_seconds: 0.0,
+            is_left_to_its_release: crate::changes::has_refused(),
+        }
     }
 
     /// `None` while the run goes on, and if its root died.
     pub fn last(state: &Path) -> Option<Self> {
         let path = folder::local(state).join(OUTCOME);
-        let Saved { version, time, outcome, cause, owes_finally, added_engine_seconds } =
+        let Saved { version, time, outcome, cause, owes_finally, added_engine_seconds, is_left_to_its_release } =
             serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
         let time = time.or_else(|| path.metadata().ok()?.modified().ok().map(seconds))?;
         let added_engine_seconds = added_engine_seconds.unwrap_or(outcome.engine_seconds);
-        (version == VERSION).then_some(Self { time, outcome, cause, owes_finally, added_engine_seconds })
+        (version == VERSION).then_some(Self {
+            time,
+            outcome,
+            cause,
+            owes_finally,
+            added_engine_seconds,
+            is_left_to_its_release,
+        })
     }
 
     /// It need be `durable` only if a service would otherwise resume the run. The journal is the record of the work.
     pub fn save(self, state: &Path, durable: bool) -> io::Result<()> {
-        let Self { time, outcome, cause, owes_finally, added_engine_seconds } = self;
+        let Self { time, outcome, cause, owes_finally, added_engine_seconds, is_left_to_its_release } = self;
         let (time, added_engine_seconds) = (Some(time), Some(added_engine_seconds));
-        let content =
-            serde_json::to_vec(&Saved { version: VERSION, time, outcome, cause, owes_finally, added_engine_seconds })?;
+        let content = serde_json::to_vec(&Saved {
+            version: VERSION,
+            time,
+            outcome,
+            cause,
+            owes_finally,
+            added_engine_seconds,
+            is_left_to_its_release,
+        })?;
         let path = folder::local(state).join(OUTCOME);
         if durable { offshoot_os::replace_private_file(&path, &content) } else { fs::write(path, content) }
     }

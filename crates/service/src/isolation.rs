@@ -69,7 +69,7 @@ fn granted(grants: &[Grant], team: &str) -> Vec<String> {
 
 impl TeamOptions {
     pub(crate) fn confinement_of(&self, team: &str) -> Option<Confinement> {
-        Some(Confinement { exposed: self.isolation.exposed()?, places: granted(&self.allow, team) })
+        Some(Confinement { exposed: self.isolation.exposed()?, places: granted(&self.allow, team), own_folder: None })
     }
 
     /// The places of the service's own secrets that a team may have. `None` if its confinement decides that.

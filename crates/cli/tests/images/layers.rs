@@ -70,7 +70,7 @@ fn a_pull_removes_the_layers_that_have_long_been_unused() {
         site.push_version(version);
         assert_eq!(site.output(crate::pulling::VERSION, ""), version);
         assert_eq!(
-            site.shell("cd .cache/offshoot/images/layers; touch -d '15 days ago' *.lock; cat */version"),
+            site.shell("cd .cache/offshoot/images/layers-2; touch -d '15 days ago' *.lock; cat */version"),
             version
         );
     }

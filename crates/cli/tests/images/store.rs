@@ -2,8 +2,6 @@
 
 use crate::registry::Layer;
 use crate::site::*;
-use sha2::{Digest, Sha256};
-use std::os::unix::fs::MetadataExt;
 
 #[test]
 #[ignore = "needs root, docker-registry and a static busybox"]
@@ -13,7 +11,7 @@ fn a_layer_that_has_changed_in_the_store_is_pulled_again() {
         site.push(&[Layer::busybox(), Layer::default().file("a/b/c", "one")]);
         for damage in ["rm c", "printf two > c", "chmod 444 c", "mv c d", "touch e", ":"] {
             assert_eq!(site.output(step, ""), "one c 555\n", "before `{damage}`");
-            site.shell(&format!("cd .cache/offshoot/images/layers/*/a/b; {damage}"));
+            site.shell(&format!("cd .cache/offshoot/images/layers-2/*/a/b; {damage}"));
         }
         assert_eq!(site.registry.downloads(&Layer::busybox()), 1);
     }
@@ -57,7 +55,7 @@ fn a_command_runs_again_if_a_file_has_gone_from_a_layer_that_its_engine_holds() 
         r#"let first = exec(["sh", "-c", ":"]) on engine(image: image)
         let damage = sh('''rm "$LAYERS"/*/a/c''', env: {{ LAYERS: {:?} }}, after: [first])
         exec(["sh", "-c", "cat /a/*"], after: [damage]).stdout on engine(image: image) | write("out")"#,
-        site.path(".cache/offshoot/images/layers")
+        site.path(".cache/offshoot/images/layers-2")
     );
     site.start(&body, "--single").ends_with(0);
     assert_eq!(site.text("out"), "onetwo");
@@ -69,37 +67,9 @@ fn a_removal_that_stands_still_does_not_keep_a_run_from_that_layer() {
     let site = Site::new(ORDINARY_USER);
     site.push_version("one");
     assert_eq!(site.output(crate::pulling::VERSION, ""), "one");
-    let layer = site.path(site.shell("dirname .cache/offshoot/images/layers/*/version").trim());
+    let layer = site.path(site.shell("dirname .cache/offshoot/images/layers-2/*/version").trim());
     let locks = ["lock", "pull"].map(|kind| std::fs::File::open(layer.with_extension(kind)).unwrap());
     locks.iter().for_each(|file| file.lock().unwrap());
     std::fs::remove_file(layer.with_extension("seal")).unwrap();
     assert_eq!(site.output(crate::pulling::VERSION, ""), "one");
-}
-
-#[test]
-#[ignore = "needs root, docker-registry and a static busybox"]
-fn an_ambiguous_layer_of_an_earlier_release_is_neither_used_nor_taken_from_it() {
-    let site = Site::new(ROOT);
-    let upper = Layer::default().file("t/.wh.deleted", "").file("t/deleted/new", "");
-    site.push(&[Layer::busybox().folder("t/deleted"), upper]);
-    let step = r#"exec(["sh", "-c", "stat -c %a /t/deleted"]).stdout on engine(image: image)"#;
-    assert_eq!(site.output(step, ""), "755\n");
-
-    let file = site.path(site.shell("echo .cache/offshoot/images/layers/*/t/deleted/new").trim());
-    let (folder, layer) = (file.parent().unwrap(), file.ancestors().nth(3).unwrap());
-    let implied = "user.overlay.offshoot.implied";
-    // These are the marks and the seal that 0.3.0 leaves.
-    _ = rustix::fs::removexattr(layer, "user.overlay.offshoot.exact");
-    rustix::fs::setxattr(folder, implied, b"y", rustix::fs::XattrFlags::empty()).unwrap();
-    let mut seal = Sha256::new();
-    for (marks_above, path) in [([0, 0], "t"), ([0, 1], "t/deleted"), ([1, 1], "t/deleted/new")] {
-        let it = layer.join(path).metadata().unwrap();
-        let numbers = [0, it.mode(), it.uid(), it.gid()].map(u32::to_le_bytes);
-        seal.update([&marks_above, path.as_bytes(), numbers.as_flattened()].concat());
-    }
-    seal.update([0, file.metadata().unwrap().mtime(), 0].map(i64::to_le_bytes).as_flattened());
-    std::fs::write(layer.with_extension("seal"), seal.finalize()).unwrap();
-
-    assert_eq!(site.output(step, ""), "755\n");
-    assert!(rustix::fs::getxattr(folder, implied, &mut [0; 1]).is_ok(), "the earlier release's copy was replaced");
 }

@@ -181,7 +181,11 @@ impl Queue {
             tokio::spawn(retention::keep_sweeping_folders(queue.clone()));
         }
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
-        for row in queue.claims().await? {
+        let claims = queue.claims().await?;
+        for row in &claims {
+            queue.refuse_root_with_unknown_rights(&queue.located(row.clone()).run).await?;
+        }
+        for row in claims {
             queue.end_root_with_withdrawn_rights(&queue.located(row.clone()).run).await?;
             supervisor::start(&queue, row, Some(adoption.clone()));
         }

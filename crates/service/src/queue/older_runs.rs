@@ -2,11 +2,11 @@
 
 use super::database::{Database, Db, from_json, values};
 use super::opening::{set, setting};
-use super::{Owner, Queue, rows};
+use super::{Owner, Queue, RETRY_PAUSE, persist, rows};
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
 use crate::tokens::{Holder, default_name};
-use crate::{Result, blocking};
+use crate::{Error, Result, blocking};
 use offshoot_graph::Release;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -37,6 +37,31 @@ impl Queue {
             heir.map_or(Ok(()), |team| db.execute("UPDATE runs SET team = ?1 WHERE team = ''", values![team]))
         };
         self.database.write(note).await
+    }
+
+    /// Fails for a run that has yet to begin, if it may have been accepted with fewer rights than it would now get. Replicas
+    /// have always noted whether they isolate, and a lone team could give itself those rights anyway.
+    pub(super) async fn check_rights_are_known(&self, row: &rows::Row) -> Result {
+        let teams = &self.options.teams;
+        if row.edition >= Release::V0_4 || row.run.team.is_empty() || teams.isolation.isolate || self.is_shared() {
+            return Ok(());
+        }
+        let read = |db: &dyn Db| setting(db, FIRST_TOKENS)?.map(|_| setting(db, FIRST_TEAM)).transpose();
+        // The tokens are noted just after the queue has opened.
+        let only_team = loop {
+            match persist(|| self.database.read(read)).await {
+                Some(noted) => break noted,
+                None => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        };
+        if only_team.as_ref() == Some(&row.run.team) && !teams.may_be_several() {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "this run is from offshoot {}, which didn't note whether it was isolated, and this service has other teams. \
+             Resume it under `--isolate`, or start a new run",
+            row.edition
+        )))
     }
 
     /// Whether a run that is known only by this owner's name is that very token's.

@@ -368,8 +368,8 @@ pub fn catch_up_with(db: &dyn Db, row: &Row, keeper: &Term) -> Result<Option<Row
     )
 }
 
-pub fn take_into_this_release(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
-    set_in_term(db, row, "release = ?3", values![VERSION])
+pub fn set_release(db: &dyn Db, row: &Row, release: &str) -> Result<Option<Row>> {
+    set_in_term(db, row, "release = ?3", values![release])
 }
 
 pub fn note_cancelling(db: &dyn Db, row: &Row) -> Result<Option<Row>> {

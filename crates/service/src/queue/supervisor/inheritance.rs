@@ -94,7 +94,7 @@ impl Supervisor {
             let reply = async { endpoint.clone()?.ask_if_reached_in(wait, request).await.ok() }.await;
             if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
                 if let Some(root) = endpoint.as_ref().filter(|_| vetted != endpoint) {
-                    if self.queue.has_withdrawn_rights(&self.row.run, root, false).await {
+                    if self.queue.has_withdrawn_rights(&self.row.run, root, false) {
                         return None;
                     }
                     vetted = endpoint.clone();

@@ -328,6 +328,9 @@ impl Supervisor {
         if let Some(ending) = &ending {
             self.seen_ending = Some(ending.time);
             self.queue.metrics.add_used_seconds(ending.added_engine_seconds);
+            if ending.is_left_to_its_release {
+                self.give_back_to_its_release().await;
+            }
         }
         let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE)
             || matches!(how, Err(Error::Unavailable(_)));

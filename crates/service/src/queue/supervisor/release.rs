@@ -3,6 +3,7 @@
 use super::Supervisor;
 use crate::queue::{RETRY_PAUSE, persist, replicas, rows};
 use crate::{Error, Result};
+use offshoot_graph::Release;
 use offshoot_orchestrator::Releases;
 use offshoot_orchestrator::protocol::VERSION;
 use std::path::PathBuf;
@@ -26,6 +27,9 @@ impl Supervisor {
 
     /// What starts the next root. A run of an earlier release that nobody has kept goes on with this one.
     pub(super) async fn program(&mut self) -> Result<PathBuf> {
+        if self.row.edition < Release::V0_4 && !self.traces().await.has_begun {
+            self.queue.check_rights_are_known(&self.row).await?;
+        }
         let mut is_first_look = true;
         loop {
             if let Some(program) = self.program_here() {
@@ -38,7 +42,7 @@ impl Supervisor {
                 if !release.is_empty() {
                     log!("run {id} changes its release: {lack}, with no other in --releases");
                 }
-                self.change(rows::take_into_this_release).await;
+                self.change(|db, row| rows::set_release(db, row, VERSION)).await;
             } else if self.row.run.cancelling || !self.queue.is_shared() {
                 return Err(Error::Invalid(lack));
             } else {
@@ -49,6 +53,13 @@ impl Supervisor {
             }
             self.refresh().await;
         }
+    }
+
+    /// After a root that has refused the run, and so touched nothing. `--releases` can then still finish it.
+    pub(super) async fn give_back_to_its_release(&mut self) {
+        let release = self.row.edition.last_compatible().to_string();
+        self.change(move |db, row| rows::set_release(db, row, &release)).await;
+        self.refresh().await;
     }
 
     fn program_here(&self) -> Option<PathBuf> {

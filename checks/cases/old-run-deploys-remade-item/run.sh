@@ -24,4 +24,4 @@ END
     echo "$1: exit $code, report: $(cat report), deployed: $(xargs < deployed)"
 }
 try control "$OFFSHOOT"; [ $code = 4 ] && ! grep -q new deployed || exit 2
-try upgraded "$OLD"; ! grep -q new deployed
+try upgraded "$OLD"; [ $code = 2 ] && grep -q 'has changed since' said && [ ! -s deployed ]

@@ -1,6 +1,6 @@
 #!/bin/bash
-# 0.3.0 accepts a run with `--keep-going`, and this release runs it. A step fails, and the root is killed. The next root runs that
-# step again, and the run succeeds. Needs 0.3.0 in $OFFSHOOT_25E31CF.
+# 0.3.0 accepts a run with `--keep-going`, for which it would record no failures. This release must refuse it. In its own, a step
+# that has failed isn't run again by the next root. Needs 0.3.0 in $OFFSHOOT_25E31CF.
 set -u
 OFFSHOOT=${OFFSHOOT:?}
 W=$(mktemp -d); chmod 755 "$W"; cd "$W" || exit 2
@@ -30,4 +30,7 @@ try() {
     until_ "api runs/$id | jq -e .finished_at"; got="$(status "$id") after $(wc -l < tries)"; stop
 }
 try "$OFFSHOOT"; [ "$got" = "failed after 1" ] || { echo "control, accepted by this release: $got"; exit 2; }
-try "$OLD"; echo "expected failed after 1 try; got $got"; [ "$got" = "failed after 1" ]
+rm -rf data tries; serve "$OLD" --data data --concurrency 0
+id=$("$OLD" submit p.flow at="$W" --keep-going) || exit 2; stop; serve "$OFFSHOOT" --data data
+until_ "api runs/$id | jq -e .finished_at"; got=$(api "runs/$id" | jq -r '.status + ": " + .message')
+echo "expected a refusal; got $got"; [[ $got = invalid:*'`--keep-going` in a service'* ]] && [ ! -e tries ]

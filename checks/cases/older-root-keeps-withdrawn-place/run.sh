@@ -26,7 +26,13 @@ try() {
     options=(--data $2 --releases "$W/releases" --isolate --expose "$W/gates")
     serve "$1" "${options[@]}" --allow "$W/granted"
     id=$("$1" submit p.flow "path=$W/granted/$2" "gate=$W/gates/$2" --upload p.flow) || exit 2
-    until_ "api runs/$id/logs | grep began"; stop; serve "$OFFSHOOT" "${options[@]}"
+    until_ "api runs/$id/logs | grep began"; stop
+    if [ "$1" = "$OLD" ]; then
+        timeout 20 "$OFFSHOOT" serve --token-file token "${options[@]}" 2> said
+        [ $? = 2 ] && grep -q "run $id .* rights are unknown" said || { echo "expected the service to refuse to start"; exit 1; }
+        kill -9 "$(grep -oP 'its process \K[0-9]+' said)"; until_ "flock -n $2/runs/$id/root.lock true"
+    fi
+    serve "$OFFSHOOT" "${options[@]}"
     touch gates/$2; until_ "api runs/$id | jq -e .finished_at"; got=$(status "$id"); stop; [ ! -e granted/$2 ]
 }
 try "$OFFSHOOT" control || { echo "control, with a root of this release: it wrote"; exit 2; }
