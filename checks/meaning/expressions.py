@@ -421,13 +421,26 @@ def calls(dice: Dice, at: Setting) -> list[str]:
     return lines
 
 
+def gated(name: str, dice: Dice, at: Setting) -> list[str]:
+    """A command that waits for the checks in a whole block, `if` or `each`."""
+    item, form = at.name("i"), dice.number(0, 2)
+    inside = replace(in_item(item, item, dice, at) if form == 2 else at, risk=0.25)
+    body = braces([*statements(dice.number(1, 2), dice, inside.deeper())[0], "range(1) | count()"])
+    whole = [body, f"if k > 0 {body}", f"range(2) | each({item} => {body}, width: 2{keep_going(dice, at)})"][form]
+    waiting = f"sh('''{COUNT}''', env: {{ ID: {at.path('.ran')}, N: 1, X: 0 }}, after: [{name}])"
+    return [f"let {name} = {whole}", waiting]
+
+
 def statement(dice: Dice, at: Setting) -> tuple[list[str], Setting]:
     name = at.name("v")
     others = {"try": 3 * at.has("try"), "if": 2 * at.has("if"), "lazy": 1, POOL: 2 * at.has("named_pools")}
     others["calls"] = 3 * any(known.type != PURE for known in at.treatments)
+    others["gated"] = 2 * at.has("wholes")
     kind = dice.weighted({INT: 3, BOOL: 2, STREAM: 4, PAIR: 1, COMMAND: 2, **others})
     if kind == POOL:
         return [pool(name, dice)], at.knowing(dice.place, (name, POOL))
+    if kind == "gated":
+        return gated(name, dice, at), at
     if kind == "calls":
         return calls(dice, at), at
     if kind == "if":

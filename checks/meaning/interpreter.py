@@ -7,12 +7,14 @@ from functools import cache, partial
 from library import OPERATORS, Lambda, Library, show
 from order import in_order
 from parsing import parse
-from reading import has_effects, outer_values, parts_of_try, skipped, starts_nothing
-from scope import Run, Scope
+from reading import has_effects, note_lost, outer_values, parts_of_try, skipped, starts_nothing
+from scope import Checks, Run, Scope
 from syntax import PIPED, Node, Treatment
 from values import Bundle, Catcher, Deferred, Expected, Failure, Stream, Value, failure_among, files_in, part, single
 
 MAIN = "main.flow"
+# Before a name, for how the checks in its `let` went. Only that of a whole block or call is named in an `after`.
+CHECKS = "checks of "
 
 
 def interpret(sources: dict[str, str], arguments: dict[str, Value]) -> Expected:
@@ -99,6 +101,7 @@ def operate(node: Node, scope: Scope) -> Value:
     left = evaluate(node.children[0], scope)
     if node.text in ("&&", "||", "??"):
         if failure := failure_among([left, waited_for(node.children[1:], scope)]):
+            note_lost(node.children[1], scope, failure)
             return failure
         needs_right = left is {"&&": True, "||": False, "??": None}[node.text]
         return evaluate(node.children[1], scope) if needs_right else left
@@ -118,6 +121,7 @@ def waited_for(branches: tuple[Node, ...], scope: Scope) -> Failure | None:
 def choose(node: Node, scope: Scope) -> Value:
     condition = evaluate(node.children[0], scope)
     if failure := failure_among([condition, waited_for(node.children[1:], scope)]):
+        note_lost(Node("block", children=node.children[1:]), scope, failure)
         return failure
     chosen = node.children[1:2] if condition else node.children[2:]
     return evaluate(chosen[0], scope) if chosen else None
@@ -131,8 +135,10 @@ def block(statements: tuple[Node, ...], scope: Scope) -> Value:
             scope = scope.binding({statement.text: Deferred(cache(partial(evaluate, statement.children[0], scope)))})
             continue
         if statement.kind == "let":
-            value = evaluate(statement.children[0], scope)
-            scope = scope.binding({statement.text: value})
+            checks = Checks()
+            value = evaluate(statement.children[0], replace(scope, checks=checks))
+            scope.checks.add(checks)
+            scope = scope.binding({statement.text: value, f"{CHECKS}{statement.text}": checks})
             unread = isinstance(value, Stream) and not any(statement.text in later.names() for later in rest)
         else:
             value = evaluate(statement, scope)
@@ -149,7 +155,7 @@ def to_its_end(value: Value) -> None:
 
 def attempt(body: Node, scope: Scope) -> Bundle:
     catcher = Catcher(scope.catcher)
-    inside = replace(scope, catcher=catcher)
+    inside = replace(scope, catcher=catcher, checks=Checks())
 
     def is_caught(value: Value) -> bool:
         return isinstance(value, Failure) and value.catcher is catcher
@@ -162,6 +168,8 @@ def attempt(body: Node, scope: Scope) -> Bundle:
     if failure := failure_among(outer_values(body, scope)):
         catcher.meet(failure)
     parts = {name: leaving(value) for name, value in parts_of_try(evaluate(body, inside)).items()}
+    if catcher.skipped_by:
+        note_lost(body, scope, catcher.skipped_by)
     return Bundle(parts | {"ok": catcher.skipped_by or not catcher.failed})
 
 
@@ -178,8 +186,23 @@ def call(node: Node, scope: Scope) -> Value:
     if node.text == "each":
         return graph(node, scope) if "after" in node.labels else each(node, scope)
     arguments = labelled(node, scope)
-    if failure := failure_among(value for _, value in arguments):
-        return failure
+    written = dict(zip(node.labels, node.children, strict=True))
+    gates = written["after"].children if "after" in written else ()
+    awaited: list[Checks] = [scope.names[CHECKS + gate.text] for gate in gates if gate.kind == "name"]
+    skip = failure_among([*(value for _, value in arguments), *(it for checks in awaited for it in checks.failures)])
+    unneeded = scope.run.unneeded
+    scope.run.unneeded |= any(checks.has_lost_sink for checks in awaited)
+    result = skip or start(node, arguments, scope)
+    scope.run.unneeded = unneeded
+    status = result.parts.get("status") if isinstance(result, Bundle) else result
+    if isinstance(status, Failure) and (skip or not scope.treatment(node.text)):
+        # Its arguments have spoken for themselves.
+        own = {label: child for label, child in written.items() if label == "check"}
+        note_lost(replace(node, labels=tuple(own), children=tuple(own.values())), scope, status)
+    return result
+
+
+def start(node: Node, arguments: list[tuple[str, Value]], scope: Scope) -> Value:
     if treatment := scope.treatment(node.text):
         return call_treatment(treatment, arguments, scope)
     positional = [value for label, value in arguments if label in ("", PIPED)]
@@ -203,10 +226,16 @@ def call_treatment(treatment: Treatment, arguments: list[tuple[str, Value]], sco
 
 def each(node: Node, scope: Scope) -> Value:
     source, body = files_in(evaluate(node.children[0], scope)), node.children[1]
-    results = (
-        item if isinstance(item, Failure) else evaluate(body.children[0], scope.binding({body.labels[0]: item}))
-        for item in scope.read(source)
-    )
+    if "stop_early" in node.labels:
+        scope = replace(scope, checks=Checks())
+
+    def result(item: Value) -> Value:
+        if isinstance(item, Failure):
+            note_lost(body, scope, item)
+            return item
+        return evaluate(body.children[0], scope.binding({body.labels[0]: item}))
+
+    results = map(result, scope.read(source))
     if "stop_early" in node.labels:
         scope.run.stoppable.append(results)
         return Stream(joined(results, scope))
@@ -219,18 +248,23 @@ def graph(node: Node, scope: Scope) -> Value:
     """An `each` whose items wait for one another."""
     items, body = [*scope.read(evaluate(node.children[0], scope))], node.children[1]
     if failure := failure_among(items):
+        note_lost(body, scope, failure)
         return failure
     label, after = (evaluate(node.children[node.labels.index(name)], scope).call for name in ("label", "after"))
     needs = {label(item): list(dict.fromkeys(after(item))) for item in items}
     order = in_order(needs) if len(needs) == len(items) else None
     if order is None:
-        return scope.fail()
+        failure = scope.fail()
+        note_lost(body, scope, failure)
+        return failure
     by_label = {label(item): item for item in items}
     results: dict[str, Value] = {}
     for name in order:
         needed = [*joined((part(results[other], "files") for other in needs[name]), scope)]
         names = dict(zip(body.labels, [by_label[name], Stream(needed)], strict=False))
-        results[name] = failure_among(needed) or evaluate(body.children[0], scope.binding(names))
+        if failure := failure_among(needed):
+            note_lost(body, scope, failure)
+        results[name] = failure or evaluate(body.children[0], scope.binding(names))
     return end_to_end(list(results.values()), scope)
 
 

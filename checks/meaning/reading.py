@@ -1,5 +1,6 @@
 """What can be told about an expression without running it."""
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 from scope import Scope
@@ -11,18 +12,34 @@ FUNCTIONS = {"len", "sum", "at", "parent", "is_some", "unwrap"}
 GIVE_BLOCKS = FUNCTIONS | {"count", "collect", "first", "fold", "write", "fail", "pool"}
 
 
-def has_effects(body: Node, scope: Scope) -> bool:
-    """Whether there is a command, sink or `fail` in it, or in a treatment that it calls."""
+def calls_in(body: Node, scope: Scope) -> Iterator[Node]:
+    """The calls of built-ins in it, and in the treatments that it calls."""
     waiting, seen = [(body, scope)], {id(body)}
     for code, where in waiting:
-        for name in (node.text for node in code.walk() if node.kind == "call"):
-            treatment = where.treatment(name)
-            if not treatment and name in EFFECTS:
-                return True
-            if treatment and id(treatment.body) not in seen:
+        for call in (node for node in code.walk() if node.kind == "call"):
+            treatment = where.treatment(call.text)
+            if not treatment:
+                yield call
+            elif id(treatment.body) not in seen:
                 seen.add(id(treatment.body))
                 waiting.append((treatment.body, replace(scope, file=treatment.file)))
-    return False
+
+
+def has_effects(body: Node, scope: Scope) -> bool:
+    """Whether it holds a command, sink or `fail`."""
+    return any(call.text in EFFECTS for call in calls_in(body, scope))
+
+
+def is_check(call: Node) -> bool:
+    check = dict(zip(call.labels, call.children, strict=True)).get("check")
+    return call.text in EFFECTS - {"write"} and not (check and check.text == "false")
+
+
+def note_lost(code: Node, scope: Scope, failure: Failure) -> None:
+    """None of the steps in it passes."""
+    for call in calls_in(code, scope):
+        scope.checks.failures += [failure] * is_check(call)
+        scope.checks.has_lost_sink |= call.text == "write"
 
 
 def outer_values(node: Node, scope: Scope) -> list[Value]:

@@ -20,6 +20,19 @@ class Run:
     provisional: bool = False
 
 
+@dataclass
+class Checks:
+    """What failed or was skipped in a block or call, for an `after` that names all of it."""
+
+    failures: list[Failure] = field(default_factory=list)
+    # Whether a sink may have. Which of those are waited for depends on what feeds them.
+    has_lost_sink: bool = False
+
+    def add(self, inner: Checks) -> None:
+        self.failures += inner.failures
+        self.has_lost_sink |= inner.has_lost_sink
+
+
 @dataclass(frozen=True)
 class Scope:
     run: Run
@@ -27,6 +40,7 @@ class Scope:
     names: dict[str, Value]
     catcher: Catcher
     in_lambda: bool = False
+    checks: Checks = field(default_factory=Checks)
 
     def binding(self, names: dict[str, Value]) -> Scope:
         return replace(self, names=self.names | names)

@@ -25,6 +25,7 @@ FEATURES = {
     "early_readers": "`take`, `first` and `head`",
     "sink_results": "steps that wait for a sink's result",
     "sink_after": "`after:` on sinks",
+    "wholes": "`after:` on a whole block, `if` or `each`",
     "files": "files that are sorted, grouped, joined and batched",
     "shared": "commands with `files` or `shared`",
     "named_pools": "`let p = pool(...)`, `on p` and `Pool` parameters",

@@ -1,15 +1,10 @@
 # head-never-stops-fallible-input
 
-Status: open
-Part: 2
-Summary: `head` has printed its two lines and exited, but the run never ends, since the endless input passes a lambda with `n + 1`.
+Status: limit
 
 - **Found by** a model.
 - **How it showed.** `head` has printed its two lines and exited, but the run never ends, since the endless input passes a
   lambda with `n + 1`.
-- **Likely cause.** crates/graph/src/expr.rs:74. Any sum could overflow, so the command needs all of its input.
-- **Elsewhere.** `stdin()` or a `live` command behind `parse_json` (read).
-- **Tried.** Nothing yet.
-- **A fix to try.** the journal shows that a true failure past what `head` read can't be judged without timing. But what
-  `range` gives has known bounds, and an input that may never end could be refused in this shape.
-- **Test.** `checks/open-bugs/tests/head-never-stops-fallible-input`, which is expected to fail.
+- **Why it stays.** Whether the unread rest would fail can't be known without reading it, so timing would decide the result. That is
+  [the rule](../rule-gates.md). The log and `status` name the wait, and say to put `take` before the command.
+- **Test.** `arithmetic_that_fails_far_past_what_a_command_reads_counts`, in `crates/cli/tests/runs/contract/timing.rs`.

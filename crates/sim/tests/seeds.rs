@@ -115,6 +115,28 @@ fn they_hold_when_engines_stall_and_leases_are_renewed_beside_their_cores() {
 }
 
 #[test]
+fn they_hold_when_after_names_a_whole_block_or_call() {
+    let program = r#"
+treatment ship(built: Stream<Byte>, out: String) {
+    built | exec(["pack", "prelude=9", "differs_from=0"]) on engine() | write("{out}/packed")
+    let flaky = try { exec(["flaky", "failures=1"]) on engine() }
+}
+treatment main(dir: String, out: String) {
+    let build = exec(["build", "prelude=300", "differs_from=0"]) on engine()
+    let checks = {
+        exec(["lint", "prelude=5", "differs_from=0", "works_ms=300"]) on engine()
+        range(3) | each(n => { build | exec(["test{n}", "head=9", "differs_from=0"]) } on pool(size: 2), width: 2)
+    } on engine()
+    let shipped = ship(build, out) on engine()
+    exec(["smoke", "prelude=8", "differs_from=0", "follows=lint"], after: [checks]) | write("{out}/smoke")
+    exec(["tell", "prelude=8", "differs_from=0", "needs={out}/packed"], after: [shipped]) | write("{out}/told")
+}
+"#;
+    let options = Options { program: Some(Generated::written(program)), ..Options::default() };
+    assert_all_pass(0..300, &options, "--program with that of this test");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace_of = |seed| {
         let lines = RefCell::new(Vec::new());

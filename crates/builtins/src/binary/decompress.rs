@@ -24,8 +24,8 @@ pub const UNZSTD: Entry = Entry {
 pub const GUNZIP: Entry = Entry {
     signature: "gunzip(data: Stream<Byte>, peek: Bool = false) -> Stream<Byte>",
     doc: "Decompresses gzip, with any number of members, and zeros after them. Input that is empty, damaged or cut short\n\
-          fails the run. The checksum comes last, so it [reads on](language.md#when-readers-stop-early) even if its readers stop\n\
-          early. With `peek` it stops with them, and what they got is unchecked.",
+          fails the run. The checksum comes last, so if its readers [may stop early](language.md#when-readers-stop-early), it checks\n\
+          all of its input first. With `peek` it stops with them, and what they got is unchecked.",
     cost: Cost::Heavy,
     fails: Fails::OnInput,
     takes: Takes::Declared,

@@ -648,13 +648,19 @@ impl Execution {
         node.plan.wires[node.step().node.inputs[input] as usize].risks
     }
 
+    /// Whether the part of an input that hasn't been read could fail.
+    fn does_rest_count(&self, id: NodeId, input: usize) -> bool {
+        let has_begun = self.streams.pos(self.nodes[id].inputs()[input]).offset > 0;
+        self.input_risks(id, input).has(if has_begun { Contents::FALLIBLE } else { Contents::FALLIBLE_START })
+    }
+
     /// Whether an input hasn't ended, and could still fail.
     fn has_fallible_rest(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
         let State::Command(run) = &node.state else { return false };
         node.inputs().iter().enumerate().any(|(input, &reader)| {
             run.feeds[input] != Feed::Over
-                && self.input_risks(id, input).has(Contents::FALLIBLE)
+                && self.does_rest_count(id, input)
                 && !self.streams.head(self.streams.stream_of(reader)).ended()
         })
     }
@@ -684,22 +690,7 @@ impl Execution {
 
     /// Whether timing would decide the result if the command stopped reading this input here, or the cache needs the rest.
     fn must_drain(&mut self, id: NodeId, input: usize) -> bool {
-        if self.command(id).is_cached() {
-            return true;
-        }
-        let (on_failure, has_failed_uncaught) = (self.command(id).on_failure, self.has_failed_uncaught(id));
-        self.does_rest_count(id, input, on_failure, has_failed_uncaught)
-    }
-
-    fn does_rest_count(&self, id: NodeId, input: usize, on_failure: OnFailure, has_failed_uncaught: bool) -> bool {
-        let (is_caught, risks) = (on_failure == OnFailure::Catch, self.input_risks(id, input));
-        let has_begun = self.streams.pos(self.nodes[id].inputs()[input]).offset > 0;
-        let may_fail = risks.has(Contents::FALLIBLE) || (risks.has(Contents::FALLIBLE_START) && !has_begun);
-        let may_break_off = risks.has(Contents::BREAKS_OFF) && !risks.has(Contents::UNCHECKED);
-        let may_not_begin = risks.has(Contents::STILLBORN) && !has_begun;
-        risks.has(Contents::SEARCH)
-            || (is_caught && (may_break_off || may_not_begin))
-            || (may_fail && !has_failed_uncaught)
+        self.command(id).is_cached() || (self.does_rest_count(id, input) && !self.has_failed_uncaught(id))
     }
 
     fn drain(&mut self, id: NodeId, input: usize) {

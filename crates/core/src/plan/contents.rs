@@ -1,9 +1,10 @@
 //! What a step or a graph holds, at any depth.
 
+use super::doubt::{self, Doubt};
 use super::risks::{self, Causes, Hazard, ITSELF};
 use super::{Wire, bodies, setbacks};
 use offshoot_graph::CommandOption::{Duplicate, Live, Once, Repeatable, Retries, Shared};
-use offshoot_graph::{Graph, Node, OnFailure, Op, Place, Shape};
+use offshoot_graph::{Graph, GraphId, Node, OnFailure, Op, Place};
 use offshoot_treatment::{Fails, Hidden, Registry, Role};
 use serde::{Deserialize, Serialize};
 
@@ -37,18 +38,12 @@ impl Contents {
     pub const EFFECTS: Self = Self(Self::COMMAND.0 | Self::SINK.0 | Self::FAIL.0);
     /// A step that may fail on its input, where nothing catches that.
     pub const REJECTS: Self = Self(1 << 17);
-    /// A step that could fail on its input, its arguments or a missing source.
-    const CAN_FAIL: Self = Self(1 << 9);
-    /// Only of a wire: see [`Hazard::Fallible`].
+    /// A checked command, `fail`, or a step that could fail on its input, its arguments or a missing source.
+    pub(super) const CAN_FAIL: Self = Self(1 << 9);
+    /// Only of a wire: it may end in a failure even after it has begun. See [`super::doubt`].
     pub const FALLIBLE: Self = Self(1 << 10);
-    /// A file's `data`, which may end like that only before it has begun.
+    /// Only of a wire: it may fail before it has begun.
     pub const FALLIBLE_START: Self = Self(1 << 31);
-    /// A step whose output may end anywhere in a failure that is caught.
-    pub const BREAKS_OFF: Self = Self(1 << 18);
-    /// One whose output may do so only before it has begun.
-    pub const STILLBORN: Self = Self(1 << 19);
-    /// A built-in with several inputs. The start of one may come in the middle of its output.
-    pub const JOINS: Self = Self(1 << 40);
     /// A command that may be stopped once its readers have, and so needn't end by itself. Of a wire: it comes from one.
     pub const UNCHECKED: Self = Self(1 << 20);
     /// An `each` with `stop_early`.
@@ -95,12 +90,13 @@ impl Contents {
 }
 
 pub(super) struct Inventory<'a> {
-    registry: &'a Registry,
+    pub registry: &'a Registry,
     single: bool,
     graphs: Vec<Contents>,
     program: Contents,
     /// For each output of each of the program's own graphs.
     causes: [Vec<Vec<Causes>>; Hazard::ALL.len()],
+    doubts: Vec<Vec<Doubt>>,
 }
 
 impl<'a> Inventory<'a> {
@@ -112,6 +108,7 @@ impl<'a> Inventory<'a> {
             graphs: vec![Contents::default(); graphs.len()],
             program: Contents::default(),
             causes,
+            doubts: graphs.iter().map(|graph| vec![Doubt::default(); graph.outputs.len()]).collect(),
         };
         let mut callers = vec![Vec::new(); graphs.len()];
         for (caller, graph) in graphs.iter().enumerate() {
@@ -128,11 +125,12 @@ impl<'a> Inventory<'a> {
             inventory.program = inventory.program.with(contents, true);
             let mut has_changed = std::mem::replace(&mut inventory.graphs[id], contents) != contents;
             for (at, hazard) in Hazard::ALL.into_iter().enumerate() {
-                let is_fallible = |node: &Node| inventory.is_fallible(node, graphs[id].first_input(node));
-                let causes = risks::causes_of_outputs(hazard, &graphs[id], &inventory.causes[at], is_fallible);
+                let causes = risks::causes_of_outputs(hazard, &graphs[id], &inventory.causes[at]);
                 let known = &mut inventory.causes[at][id];
                 has_changed |= std::mem::replace(known, causes) != *known;
             }
+            let doubts = doubt::of_outputs(&graphs[id], &inventory);
+            has_changed |= std::mem::replace(&mut inventory.doubts[id], doubts) != inventory.doubts[id];
             if has_changed {
                 stale.extend(callers[id].iter().copied().map(turn));
             }
@@ -158,38 +156,23 @@ impl<'a> Inventory<'a> {
 
     /// The node's own part in its outputs' [`super::Wire::risks`].
     pub fn risks(&self, node: &Node) -> Contents {
-        let is_early = Hidden::of(&node.op).is_some_and(|hidden| hidden.is_trial() || hidden == Hidden::Failure);
+        let is_trial = Hidden::of(&node.op).is_some_and(Hidden::is_trial);
         let rejects = matches!(self.registry.fails(&node.op), Fails::OnInput | Fails::InLambdas);
         match &node.op {
             Op::Command(command) => Contents::default()
-                .with(Contents::BREAKS_OFF, command.on_failure == OnFailure::Catch)
                 .with(Contents::TAKES_BACK, command.on_failure == OnFailure::Catch && !node.inputs.is_empty()),
-            Op::Each { stop_early, .. } => Contents::REJECTS
-                .with(Contents::SEARCH, stop_early.is_some())
-                .with(Contents::BREAKS_OFF, self.of(&node.op).has(Contents::STILLBORN)),
-            _ if is_early => Contents::STILLBORN,
-            _ if rejects && node.outputs.len() > 1 => Contents::BREAKS_OFF,
-            _ => Contents::default()
-                .with(Contents::REJECTS, rejects)
-                .with(Contents::JOINS, risks::joins(node))
-                .with(Contents::FALLIBLE_START, Hidden::of(&node.op) == Some(Hidden::Content)),
+            Op::Each { stop_early, .. } => Contents::REJECTS.with(Contents::SEARCH, stop_early.is_some()),
+            _ => Contents::default().with(Contents::REJECTS, rejects && !is_trial && node.outputs.len() == 1),
         }
     }
 
-    /// Whether the node itself makes its output [`Hazard::Fallible`], given its first input. An `each` with effects runs
-    /// every item, whoever reads it.
-    fn is_fallible(&self, node: &Node, input: Option<&Shape>) -> bool {
-        match &node.op {
-            op @ Op::Each { .. } => self.of(op).has(Contents::CAN_FAIL) && !self.of(op).has(Contents::EFFECTS),
-            op if Hidden::of(op) == Some(Hidden::Content) => false,
-            op => node.outputs.len() == 1 && self.registry.can_reject(op, input),
-        }
+    /// That of an output of one of the program's own graphs.
+    pub fn doubt_of(&self, graph: GraphId, port: usize) -> Option<Doubt> {
+        self.doubts.get(graph as usize)?.get(port).copied()
     }
 
     /// The hazards of this output, as risks. An `each` that `varies` marks where its items end.
     pub fn hazards(&self, node: &Node, port: usize, wires: &[Wire], varies: bool) -> Contents {
-        let is_stream = matches!(*wires[node.outputs[port] as usize].shape, Shape::Stream(_));
-        let is_fallible = self.is_fallible(node, node.inputs.first().map(|&wire| &*wires[wire as usize].shape));
         Hazard::ALL.into_iter().zip(&self.causes).fold(Contents::default(), |all, (hazard, known)| {
             let inputs = node.inputs.iter().map(|&wire| Causes::from(wires[wire as usize].risks.has(hazard.risk())));
             // The planner has wrapped such a source by now.
@@ -201,10 +184,8 @@ impl<'a> Inventory<'a> {
             if hazard == Hazard::Endless && varies && matches!(node.op, Op::Each { .. }) {
                 inputs[0] = 0;
             }
-            let causes = risks::causes(hazard, node, port, &inputs, known, is_fallible);
-            // A block that could fail is always computed.
-            let applies = is_stream || hazard != Hazard::Fallible;
-            all.with(hazard.risk(), applies && (is_source || causes & ITSELF != 0))
+            let causes = risks::causes(hazard, node, port, &inputs, known);
+            all.with(hazard.risk(), is_source || causes & ITSELF != 0)
         })
     }
 
@@ -249,6 +230,8 @@ impl<'a> Inventory<'a> {
         let is_stdin = matches!(op, Op::Builtin { name, .. } if name == "stdin");
         contents
             .with(Contents::ENDLESS, is_stdin || Hidden::of(op) == Some(Hidden::Follow))
+            .with(Contents::CAN_FAIL, matches!(op, Op::Command(command) if !command.is_unchecked()))
+            .with(Contents::CAN_FAIL, contents.has(Contents::FAIL))
             .with(Contents::STDIN, is_stdin)
             .with(Contents::SHARED, shares)
     }

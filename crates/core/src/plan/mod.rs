@@ -7,6 +7,7 @@
 mod caching;
 mod contents;
 mod dependence;
+mod doubt;
 mod endless;
 mod groups;
 mod opening;

@@ -1,43 +1,25 @@
-//! Which failures can come down a connection. Where one can, a step may have to read further than it needs to, or timing
-//! would decide whether the failure is seen.
+//! What is known of the steps upstream of a connection.
 
 use super::{Contents, Wire, bodies};
 use offshoot_graph::{CommandOption, Graph, Node, Op, Shape, WireId};
-use offshoot_treatment::Hidden;
-
-pub(super) fn joins(node: &Node) -> bool {
-    matches!(node.op, Op::Builtin { .. }) && node.inputs.len() > 1 && Hidden::of(&node.op).is_none()
-}
 
 /// The risks of a node's outputs. `own` is what it holds or does itself.
 pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents {
     use Contents as C;
     let all = |read: &[WireId]| read.iter().fold(C::default(), |all, &wire| all.with(wires[wire as usize].risks, true));
-    let caught = C::BREAKS_OFF.with(C::STILLBORN, true);
     let (blocks, inputs) = (all(&node.blocks), all(&node.inputs));
     let is_pooled = [own, blocks, inputs].iter().any(|it| it.has(C::POOLED));
     let is_from_stdin = [own, blocks, inputs].iter().any(|it| it.has(C::STDIN));
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
-    let is_known_to_end = !is_endless && !own.has(C::COMMAND) && !inputs.has(C::UNCHECKED);
     // A command sees to its own inputs.
-    let passed = caught.with(C::REJECTS, true).with(C::SEARCH, true).with(C::FALLIBLE_START, true);
-    let inputs = inputs.only(if matches!(node.op, Op::Command(_)) { caught } else { passed });
-    let joined = own.with(inputs, true);
-    let may_join = |start| own.has(C::JOINS) && joined.has(start);
-    // A caught command's outputs may come by way of the root's store, whose readers know nothing of it.
-    let guards = Hidden::of(&node.op) == Some(Hidden::Unless) && node.inputs.len() > 1 && !inputs.has(caught);
-    own.only(passed)
-        .with(inputs, true)
+    let passed = C::REJECTS.with(C::SEARCH, true);
+    own.with(inputs, !matches!(node.op, Op::Command(_)))
+        .only(passed)
         .with(C::POOLED, is_pooled)
         .with(C::STDIN, is_from_stdin)
-        .with(C::FALLIBLE, joins(node) && inputs.has(C::FALLIBLE_START))
-        .with(C::FALLIBLE, is_known_to_end && may_join(C::FALLIBLE_START))
         .with(C::ENDLESS, is_endless)
         .with(C::REVOCABLE, is_revocable)
-        .with(C::BREAKS_OFF, guards)
-        .with(C::STILLBORN, blocks.has(caught))
-        .with(C::BREAKS_OFF, may_join(C::STILLBORN))
 }
 
 /// A risk that is followed through each output of a graph by itself, since a reader that feared it in vain might hang.
@@ -47,18 +29,15 @@ pub(super) enum Hazard {
     Unchecked,
     /// It comes from `stdin()` or a `live` command.
     Endless,
-    /// It may end anywhere in a failure that counts only if a reader comes to it.
-    Fallible,
 }
 
 impl Hazard {
-    pub const ALL: [Self; 3] = [Self::Unchecked, Self::Endless, Self::Fallible];
+    pub const ALL: [Self; 2] = [Self::Unchecked, Self::Endless];
 
     pub fn risk(self) -> Contents {
         match self {
             Self::Unchecked => Contents::UNCHECKED,
             Self::Endless => Contents::UNBROKEN,
-            Self::Fallible => Contents::FALLIBLE,
         }
     }
 }
@@ -72,34 +51,21 @@ fn input_bit(input: usize) -> Causes {
 }
 
 /// For each output of a graph, given what is known so far for those of every graph.
-pub(super) fn causes_of_outputs(
-    hazard: Hazard,
-    graph: &Graph,
-    graphs: &[Vec<Causes>],
-    is_fallible: impl Fn(&Node) -> bool,
-) -> Vec<Causes> {
+pub(super) fn causes_of_outputs(hazard: Hazard, graph: &Graph, graphs: &[Vec<Causes>]) -> Vec<Causes> {
     let mut wires: Vec<Causes> = (0..graph.inputs as usize).map(input_bit).collect();
     wires.resize(graph.wires.len(), 0);
     for node in &graph.nodes {
         let inputs: Vec<Causes> = node.inputs.iter().map(|&wire| wires[wire as usize]).collect();
         for (port, &wire) in node.outputs.iter().enumerate() {
             let is_stream = matches!(graph.wires[wire as usize], Shape::Stream(_));
-            wires[wire as usize] =
-                if is_stream { causes(hazard, node, port, &inputs, graphs, is_fallible(node)) } else { 0 };
+            wires[wire as usize] = if is_stream { causes(hazard, node, port, &inputs, graphs) } else { 0 };
         }
     }
     graph.outputs.iter().map(|&wire| wires[wire as usize]).collect()
 }
 
 /// For one output of a node, given the same for its inputs. What runs to its end anyway is known to end.
-pub(super) fn causes(
-    hazard: Hazard,
-    node: &Node,
-    port: usize,
-    inputs: &[Causes],
-    graphs: &[Vec<Causes>],
-    is_fallible: bool,
-) -> Causes {
+pub(super) fn causes(hazard: Hazard, node: &Node, port: usize, inputs: &[Causes], graphs: &[Vec<Causes>]) -> Causes {
     let of_inputs = |which: Causes| {
         inputs.iter().enumerate().filter(|&(at, _)| which & input_bit(at) != 0).fold(0, |all, (_, one)| all | one)
     };
@@ -107,9 +73,6 @@ pub(super) fn causes(
     let of_body = |body: u32| graphs.get(body as usize).map_or(!ITSELF, |outputs| outputs[port]);
     let inside = bodies(&node.op).fold(0, |all, body| all | of_body(body));
     match &node.op {
-        // A command sees to its own inputs.
-        Op::Command(_) if hazard == Hazard::Fallible => 0,
-        _ if hazard == Hazard::Fallible && is_fallible => ITSELF,
         Op::Command(command) if hazard == Hazard::Endless => {
             Causes::from(command.has(CommandOption::Live)) | of_inputs(Causes::MAX)
         }

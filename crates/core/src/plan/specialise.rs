@@ -1,6 +1,7 @@
 //! Turns a program's graphs into plans: one for each context that a graph is used in.
 
 use super::contents::Inventory;
+use super::doubt::{self, Doubt};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
 use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, realigning, risks, settling};
@@ -148,6 +149,10 @@ impl Planner<'_> {
             .zip(&context.nondeterministic_inputs)
             .for_each(|(wire, &nondeterministic)| wire.nondeterministic = nondeterministic);
         wires.iter_mut().zip(&context.itemised_inputs).for_each(|(wire, &itemised)| wire.itemised = itemised);
+        // The graph's own wires keep their numbers, whatever steps planning has put between them.
+        let inputs_doubts = context.input_risks.iter().copied().map(Doubt::of_risks);
+        let doubts = doubt::of_wires(&self.graphs[id as usize], &self.inventory, inputs_doubts);
+        wires.iter_mut().zip(doubts).for_each(|(wire, doubt)| wire.risks = doubt.risks());
         wires.iter_mut().zip(&context.input_risks).for_each(|(wire, &risks)| wire.risks = risks);
         let commands = self.graphs[id as usize].nodes.iter().filter(|node| matches!(node.op, Op::Command(_)));
         let results = BTreeSet::from_iter(commands.flat_map(|node| node.outputs.clone()));
@@ -413,7 +418,7 @@ impl Planner<'_> {
             let risks = risks.with(self.inventory.hazards(&node, port, wires, varies), true);
             let (wire, demand) = (&mut wires[id as usize], demands[id as usize]);
             wire.nondeterministic = wire.read && (varies || demand.nondeterministic_outside);
-            (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, risks);
+            (wire.itemised, wire.risks) = (wire.nondeterministic && itemised, wire.risks.with(risks, true));
             // Rewinding an `each` starts its items again, which a `once` command wouldn't survive.
             let fragile = matches!(node.op, Op::Each { .. }) && contents.has(Contents::ONCE);
             // It also takes back what its other readers have, unless it is deterministic.

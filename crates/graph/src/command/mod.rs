@@ -85,6 +85,11 @@ impl Command {
             && self.options.get(&CommandOption::Check).is_some_and(|check| !matches!(check, Expr::List(_)))
     }
 
+    /// Whether it surely has `check: false`.
+    pub fn is_unchecked(&self) -> bool {
+        self.options.get(&CommandOption::Check) == Some(&Expr::Const(Value::Bool(false)))
+    }
+
     /// Whether it has `cache: true`, or is a cache request for one that has.
     pub fn is_cached(&self) -> bool {
         self.has(CommandOption::Cache) || self.cache_request.is_some()

@@ -238,8 +238,8 @@ impl Checker<'_> {
                 Some(self.assertions.noting(result, grounds))
             }
             Callee::Treatment(treatment) => {
-                let body =
-                    self.instantiate(Instance { treatment, types, lengths, caught: self.context.caught }, call.span)?;
+                let (caught, awaited) = (self.context.caught, self.context.awaited.then_some(call.span));
+                let body = self.instantiate(Instance { treatment, types, lengths, caught, awaited }, call.span)?;
                 place.iter().for_each(|(_, span)| self.keep_pools_here(&args, *span));
                 let place = place.map_or(Place::Here, |(place, _)| place);
                 let given = args.iter().map(grounds_of_expr).chain(inputs.iter().map(|&it| vec![Ground::Symbol(it)]));

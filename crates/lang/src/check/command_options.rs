@@ -205,30 +205,6 @@ impl Checker<'_> {
         if ty.is_secret() { Some(value) } else { self.require_printable(ty.required(), span).map(|()| value) }
     }
 
-    /// The blocks to wait for. They needn't have one type, and a bundle stands for the blocks in it. `is_gate` says
-    /// that what waits would act.
-    pub fn after(&mut self, after: Given, is_gate: bool) -> Option<Vec<Symbol>> {
-        let items = match after.source {
-            Source::Written(ast::Expr { kind: ExprKind::List(items), .. }) => items,
-            Source::Written(one) => std::slice::from_ref(one),
-            Source::Known(_) => &[],
-        };
-        let blocks = items.iter().map(|item| {
-            let operand = self.expr(item)?;
-            let operand = self.compute_unread(operand);
-            if is_gate {
-                self.gates.note(&operand, item.span, after.span);
-            }
-            let (values, _) = operand.clone().split();
-            if values.is_empty() {
-                let help = "wait for a command's `.status`, a sink's result, or a stream's `| count()`";
-                return self.fail(self.mismatch(item.span, "a block", &operand).help(help));
-            }
-            Some(values.iter().flat_map(|value| self.builder.blocks_in(value)).collect::<Vec<_>>())
-        });
-        Some(all(blocks)?.concat())
-    }
-
     fn emit_when(&mut self, given: Given) -> Option<Expr> {
         match given.source {
             Source::Written(ast::Expr { kind: ExprKind::Literal(value @ Value::String(name)), .. })

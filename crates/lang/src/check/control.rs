@@ -5,6 +5,7 @@ use super::assertions::grounds_of;
 use super::drafts::node;
 use super::operand::Operand;
 use super::types::Ty;
+use super::wholes::{Ends, find_awaited};
 use super::{Checker, Context};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::{Draft, Owner, walk};
@@ -25,6 +26,7 @@ impl Checker<'_> {
     pub fn block(&mut self, block: &ast::Block, used: bool) -> Option<Operand> {
         let mark = self.names.mark();
         let mut result = Some(Operand::Nothing);
+        let awaited = find_awaited(block, &mut Default::default());
         for (statement, count) in block.statements.iter().zip(1..) {
             let used = used && count == block.statements.len();
             result = match statement {
@@ -44,7 +46,7 @@ impl Checker<'_> {
                     result.and_then(|it| self.no_pool(it, expr.span))
                 }
                 Statement::Let { name, ty, value } => {
-                    let operand = self.binding(name, ty.as_ref(), value);
+                    let operand = self.binding(name, ty.as_ref(), value, awaited[count - 1]);
                     self.bind(name, operand);
                     Some(Operand::Nothing)
                 }
@@ -54,30 +56,39 @@ impl Checker<'_> {
         if used { result } else { Some(Operand::Nothing) }
     }
 
-    fn binding(&mut self, name: &ast::Name, ty: Option<&ast::Type>, value: &ast::Expr) -> Option<Operand> {
+    fn binding(
+        &mut self,
+        name: &ast::Name,
+        ty: Option<&ast::Type>,
+        value: &ast::Expr,
+        is_awaited: bool,
+    ) -> Option<Operand> {
         let wanted = ty.map(|ty| self.resolve(ty));
-        let (mut draft, operand) = self.drafting(|checker| match (checker.bound_value(value)?, wanted) {
+        let check = |checker: &mut Self| match (checker.bound_value(value)?, wanted) {
             (operand, Some(wanted)) => checker.coerce(operand, &wanted?, value.span),
             (operand, None) => Some(operand),
-        });
+        };
+        let (mut draft, checked) = self
+            .drafting(|checker| if is_awaited { checker.awaited(value, check) } else { Some((check(checker)?, None)) });
         // A `let` starts with the graph around it, so its plain values are as well computed there.
         self.draft.values.append(&mut draft.values);
-        let operand = match draft.is_pure() {
+        let (operand, ends) = match draft.is_pure() {
             true => {
                 self.draft.nodes.append(&mut draft.nodes);
-                operand?
+                checked?
             }
-            false => self.let_scope(&name.text, draft, operand?),
+            false => self.let_scope(&name.text, draft, checked?),
         };
+        self.wholes.named.extend(ends.map(|ends| (name.span, ends)));
         Some(self.define(operand, &name.text))
     }
 
     /// Makes a subgraph of a `let`'s nodes. Only what they produce goes through its outputs.
-    fn let_scope(&mut self, name: &str, mut draft: Draft, operand: Operand) -> Operand {
+    fn let_scope(&mut self, name: &str, mut draft: Draft, (operand, ends): (Operand, Ends)) -> (Operand, Ends) {
         self.lend_name(&mut draft);
         let (inner, mut outputs) = (draft.defined(), Vec::new());
-        let (draft, operand) = self.resume(draft, |checker| {
-            operand.map_leaves(&mut |leaf| {
+        let (draft, result) = self.resume(draft, |checker| {
+            let mut pass_out = |leaf: Operand| {
                 let uses = if let Operand::Value(_, expr) = &leaf {
                     walk::variables(expr)
                 } else {
@@ -88,17 +99,21 @@ impl Checker<'_> {
                 }
                 let leaf = checker.export(leaf);
                 checker.outputs(&mut outputs, leaf)
-            })
+            };
+            let operand = operand.map_leaves(&mut pass_out);
+            let mut outer_end = |end| pass_out(Operand::Value(Ty::Int, Expr::Var(end))).symbol();
+            (operand, ends.map(|ends| ends.into_iter().filter_map(&mut outer_end).collect()))
         });
         self.assertions.pass_out(&draft.outputs, &outputs);
         let scope = self.scope(name, draft, Owner::Let, Place::Here);
         self.draft.nodes.push(offshoot_graph::Node { outputs, ..scope });
-        operand
+        result
     }
 
     /// Lets an `each`, or a lone block that is handed off, go by the name of the `let` around it.
     fn lend_name(&self, draft: &mut Draft) {
-        let alone = draft.nodes.len() == 1;
+        let is_end = |node: &&offshoot_graph::Node| node.outputs.iter().any(|it| self.wholes.marked.contains_key(it));
+        let alone = draft.nodes.len() - draft.nodes.iter().filter(is_end).count() == 1;
         let nameless = draft.nodes.iter_mut().find(|node| match node.op {
             Op::Each { .. } => node.label == "each",
             Op::Scope { body, .. } => alone && node.label == BLOCK_LABEL && self.builder.owner(body) == Owner::Other,

@@ -72,8 +72,12 @@ fn symbols_of(operand: &Operand) -> (Vec<Symbol>, Vec<Symbol>) {
 }
 
 impl Gates {
-    pub fn note(&mut self, gate: &Operand, span: Span, list: Span) {
-        let ((blocks, streams), mut grounds) = (symbols_of(gate), Vec::new());
+    /// Besides its own blocks, it waits for `ends`. Some of those count the items of the streams `counted`.
+    pub fn note(&mut self, gate: &Operand, ends: &[Symbol], counted: &[Operand], span: Span, list: Span) {
+        let (mut blocks, streams) = symbols_of(gate);
+        blocks.extend(ends);
+        let verdicts = counted.iter().filter(|it| matches!(it, Operand::Stream(item, _) if holds_verdicts(item)));
+        let mut grounds = Vec::from_iter(verdicts.flat_map(grounds_of));
         gate.clone().map_leaves(&mut |leaf| {
             if matches!(&leaf, Operand::Value(ty, _) if holds_verdicts(ty)) {
                 grounds.extend(grounds_of(&leaf));

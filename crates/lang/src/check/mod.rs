@@ -36,10 +36,11 @@ mod steps;
 mod treatments;
 mod types;
 mod visibility;
+mod wholes;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::editor::Notes;
-use crate::emit::{Builder, Draft, bind_to_approvals, finish};
+use crate::emit::{Builder, Draft, await_checks, bind_to_approvals, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
@@ -63,6 +64,8 @@ struct Context {
     in_each: bool,
     /// Whether a failure here is caught, so that a `let` which could fail needs a step of its own.
     caught: bool,
+    /// Whether an `after` names the whole of something around it.
+    awaited: bool,
     /// What is being compiled, if it may only compute a value.
     pure: Option<&'static str>,
     depth: usize,
@@ -90,6 +93,7 @@ struct Checker<'a> {
     tries: std::collections::HashMap<GraphId, Span>,
     assertions: assertions::Assertions,
     gates: gates::Gates,
+    wholes: wholes::Wholes,
     /// The place of each command with `check: false`, by the first of its symbols, with the end of those.
     unchecked: std::collections::BTreeMap<crate::emit::Symbol, (crate::emit::Symbol, Span)>,
     dropped: dropped::Dropped,
@@ -137,6 +141,7 @@ pub fn check(
         statements: Default::default(),
         assertions: Default::default(),
         gates: Default::default(),
+        wholes: Default::default(),
         unchecked: Default::default(),
         pools: Default::default(),
         written_out: Vec::new(),
@@ -151,8 +156,10 @@ pub fn check(
     let finally = checker.finally(&parameters)?;
     if checker.diagnostics.is_empty() {
         checker.lint_dropped_values();
-        checker.lint_gates();
         checker.lint_tries();
+        let entries = Vec::from_iter([main].into_iter().chain(finally));
+        await_checks(&mut checker.builder, &checker.wholes.marked, &entries, registry);
+        checker.lint_gates();
         checker.lint_approvals();
         checker.lint_playlists();
         checker.settle_stopping();

@@ -21,12 +21,14 @@ pub struct Instance {
     pub lengths: Vec<usize>,
     /// See [`Context::caught`].
     pub caught: bool,
+    /// The call, if an `after` waits for it. What it waits for in there depends on what that call is given.
+    pub awaited: Option<Span>,
 }
 
 impl Instance {
     /// Of a treatment that isn't generic, and that nothing calls.
     pub fn plain(treatment: usize) -> Self {
-        Self { treatment, types: Vec::new(), lengths: Vec::new(), caught: false }
+        Self { treatment, types: Vec::new(), lengths: Vec::new(), caught: false, awaited: None }
     }
 }
 
@@ -81,6 +83,7 @@ impl Checker<'_> {
             treatment: instance.treatment,
             called_at: Some(span),
             caught: instance.caught,
+            awaited: instance.awaited.is_some(),
             ..Context::default()
         };
         self.instances.graphs.insert(instance.clone(), id);

@@ -1,22 +1,13 @@
-//! Has compressed data read as far as its checksum, although its readers may stop sooner.
+//! Has compressed data checked before anything reads it, if a reader may stop short of its checksum. It is decompressed twice.
 
-use super::branch_checks::{self, add_wire};
 use super::crossings::{Crossing, reach_by_calls};
 use super::wiring::{may_not_end, stops_reading};
 use super::{Owner, walk};
-use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, Shape, Type, Value, WireId};
+use std::collections::{HashMap, HashSet};
 
 type Graphs = [(Graph, Owner)];
 type Wire = (GraphId, WireId);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Check {
-    /// One more reader takes all of it.
-    Beside,
-    /// An `each` would stop that reader too, so the data is first decompressed for the check alone.
-    Before,
-}
 
 fn may_need_check(node: &Node) -> bool {
     matches!(&node.op, Op::Builtin { name, .. } if name == "gunzip" || name == "unzstd")
@@ -29,10 +20,9 @@ fn makes_chunks(op: &Op) -> bool {
 
 pub fn read_on(graphs: &mut Graphs) {
     // The last first, so that the places of the others hold.
-    for ((id, at), check) in find_checks(graphs).into_iter().rev() {
-        add_check(&mut graphs[id as usize].0, at, check);
+    for (id, at) in find_checks(graphs).into_iter().rev() {
+        add_check(&mut graphs[id as usize].0, at);
     }
-    branch_checks::place(graphs);
 }
 
 fn nodes(graphs: &Graphs) -> impl Iterator<Item = (GraphId, usize, &Node)> {
@@ -50,7 +40,9 @@ fn flows(graphs: &Graphs) -> HashMap<Wire, Vec<(Wire, Crossing)>> {
     };
     for (id, at, node) in nodes(graphs) {
         let ([into, out_of], bodies) = (Crossing::of(graphs, (id, at), node), walk::bodies(&node.op));
-        let read_here = match node.op {
+        let read_here = match &node.op {
+            // What comes of any other command is saved only once that has ended, and so has read all of its input.
+            Op::Command(command) if command.has(CommandOption::Repeatable) => node.inputs.len(),
             Op::Builtin { .. } => node.inputs.len(),
             Op::Each { .. } => 1,
             _ => 0,
@@ -71,9 +63,9 @@ fn flows(graphs: &Graphs) -> HashMap<Wire, Vec<(Wire, Crossing)>> {
     flows
 }
 
-fn find_checks(graphs: &Graphs) -> BTreeMap<(GraphId, usize), Check> {
+fn find_checks(graphs: &Graphs) -> Vec<(GraphId, usize)> {
     if !nodes(graphs).any(|(.., node)| may_need_check(node)) {
-        return BTreeMap::new();
+        return Vec::new();
     }
     let wires = |is_wanted: fn(&Op) -> bool, side: fn(&Node) -> &Vec<WireId>| -> HashSet<Wire> {
         let wanted = nodes(graphs).filter(|(.., node)| is_wanted(&node.op));
@@ -91,49 +83,32 @@ fn find_checks(graphs: &Graphs) -> BTreeMap<(GraphId, usize), Check> {
     let truncated = truncating.map(|(id, _, node)| (id, node.outputs[0]));
     let lacks_checksum = reach_by_calls(truncated.chain(wires(may_not_end, |node| &node.outputs)), next);
     let cut = wires(stops_reading, |node| &node.inputs);
-    let joined = wires(|op| matches!(op, Op::Each { .. }), |node| &node.outputs);
-    let searched = wires(|op| matches!(op, Op::Each { stop_early: Some(_), .. }), |node| &node.outputs);
     let due =
         nodes(graphs).filter(|&(id, _, node)| may_need_check(node) && !lacks_checksum.contains(&(id, node.inputs[0])));
-    due.filter_map(|(id, at, node)| {
-        // One whose failure is caught reads on by itself, unless a search stops its item.
-        let is_caught = node.outputs.len() > 1;
-        let stoppable = if is_caught { &searched } else { &joined };
-        let reached = reach_by_calls([((id, node.outputs[0]), Check::Beside)], |(from, check)| {
-            next(from).map(move |(to, way)| ((to, if stoppable.contains(&to) { Check::Before } else { check }), way))
-        });
-        let check = reached.into_iter().filter(|(wire, _)| cut.contains(wire)).map(|(_, check)| check).max()?;
-        (!is_caught || check == Check::Before).then_some(((id, at), check))
-    })
-    .collect()
+    let may_be_cut =
+        |&(id, _, node): &(GraphId, usize, &Node)| !reach_by_calls([(id, node.outputs[0])], next).is_disjoint(&cut);
+    due.filter(may_be_cut).map(|(id, at, _)| (id, at)).collect()
 }
 
-fn add_check(graph: &mut Graph, at: usize, check: Check) {
-    let mut checked = graph.nodes[at].clone();
-    let mut wire = |shape| add_wire(graph, shape);
-    let step = |name: &str, input, output| {
-        let op = Op::Builtin { name: name.into(), lambdas: Vec::new() };
-        Node {
-            label: String::new(),
-            op,
-            blocks: Vec::new(),
-            args: Vec::new(),
-            inputs: vec![input],
-            outputs: vec![output],
-        }
-    };
-    let [taken, end] = [(); 2].map(|()| wire(Shape::Stream(Type::Byte)));
-    let count = wire(Shape::Block(Type::Int));
-    let again = (check == Check::Before).then(|| {
-        let outputs = vec![std::mem::replace(&mut checked.outputs[0], wire(Shape::Stream(Type::Byte)))];
-        Node { blocks: [&checked.blocks[..], &[count]].concat(), outputs, ..checked.clone() }
+/// The check is an empty stream in front of the data, so its failure counts only if the data is needed.
+fn add_check(graph: &mut Graph, at: usize) {
+    let [checked, taken, verdict, data] = [(); 4].map(|()| {
+        graph.wires.push(Shape::Stream(Type::Byte));
+        graph.wires.len() as WireId - 1
     });
-    let [none, all] = [0, i64::MAX].map(|bytes| Expr::Const(Value::Int(bytes)).into());
-    let (blocks, args) = (checked.blocks.clone(), vec![Expr::If(checked.args[0].clone().into(), none, all)]);
-    let take = Node { blocks, args, ..step("take", checked.outputs[0], taken) };
-    // Only the end travels to where the reader is placed.
-    let skip = Node { args: vec![Expr::Const(Value::Int(i64::MAX))], ..step("skip", taken, end) };
-    let mut reader = step("count", end, count);
-    reader.inputs.extend((check == Check::Beside).then_some(checked.outputs[0]));
-    graph.nodes.splice(at..=at, [checked, take, skip, reader].into_iter().chain(again));
+    let step = |name: &str, args, inputs, output| {
+        let op = Op::Builtin { name: name.into(), lambdas: Vec::new() };
+        Node { label: String::new(), op, blocks: Vec::new(), args, inputs, outputs: vec![output] }
+    };
+    let check = &mut graph.nodes[at];
+    let result = std::mem::replace(&mut check.outputs[0], checked);
+    let [none, all] = [0, i64::MAX].map(|bytes| Expr::Const(Value::Int(bytes)));
+    let unless_peeking = Expr::If(check.args[0].clone().into(), none.into(), all.clone().into());
+    let steps = [
+        Node { blocks: check.blocks.clone(), ..step("take", vec![unless_peeking], vec![checked], taken) },
+        step("skip", vec![all], vec![taken], verdict),
+        Node { outputs: vec![data], ..check.clone() },
+        step("concat", Vec::new(), vec![verdict, data], result),
+    ];
+    graph.nodes.splice(at + 1..at + 1, steps);
 }

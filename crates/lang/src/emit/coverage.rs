@@ -2,7 +2,7 @@
 
 use super::wiring::{Definition, Wiring, awaited, reach, reads, stops_reading};
 use super::{Symbol, walk};
-use offshoot_graph::{Node, Op, OptionKind};
+use offshoot_graph::{Node, Op};
 use offshoot_treatment::{Fails, Hidden, Registry};
 use std::collections::HashSet;
 
@@ -21,12 +21,17 @@ pub fn blocks_cover_streams(wiring: &Wiring, registry: &Registry, blocks: &[Symb
         .then(|| (outputs[0], calls.clone())),
         _ => None,
     };
-    let (mut uncovered, mut steps) = (HashSet::new(), 0);
-    reach(trails(streams), |trail| {
-        steps += 1;
-        let step = fallible(trail).inspect(|step| _ = uncovered.insert(step.clone()));
-        if step.is_some() || steps > STEPS_FOLLOWED_MAX { Vec::new() } else { upstream(wiring, trail, reads) }
-    });
+    // The steps that could fail, and that these streams come to by no way that is `covered`.
+    let fallible_steps = |covered: &HashSet<Trail>| {
+        let (mut found, mut steps) = (HashSet::new(), 0);
+        reach(trails(streams), |trail| {
+            steps += 1;
+            let ends_here = covered.contains(trail) || fallible(trail).map(|step| found.insert(step)).is_some();
+            if ends_here || steps > STEPS_FOLLOWED_MAX { Vec::new() } else { upstream(wiring, trail, reads) }
+        });
+        (steps <= STEPS_FOLLOWED_MAX).then_some(found)
+    };
+    let Some(mut uncovered) = fallible_steps(&HashSet::new()) else { return false };
     // The nearest steps are looked at first.
     let (mut seen, mut front) = (HashSet::new(), trails(blocks));
     while !uncovered.is_empty() && !front.is_empty() && seen.len() <= STEPS_FOLLOWED_MAX {
@@ -34,19 +39,12 @@ pub fn blocks_cover_streams(wiring: &Wiring, registry: &Registry, blocks: &[Symb
         front.iter().filter_map(fallible).for_each(|step| _ = uncovered.remove(&step));
         front = front.iter().flat_map(|trail| upstream(wiring, trail, read_to_the_end)).collect();
     }
-    uncovered.is_empty() && steps <= STEPS_FOLLOWED_MAX
+    uncovered.is_empty() || fallible_steps(&seen).is_some_and(|left| left.is_disjoint(&uncovered))
 }
 
+/// A command reads all of an input that could fail.
 fn read_to_the_end(node: &Node) -> Vec<Symbol> {
-    match &node.op {
-        Op::Command(command) => {
-            let inputs = command.inputs().into_iter().zip(&node.inputs);
-            let files = inputs.filter(|(option, _)| option.row().kind == OptionKind::FileStream);
-            files.map(|(_, &input)| input).chain(awaited(node)).collect()
-        }
-        op if stops_reading(op) => awaited(node),
-        _ => reads(node),
-    }
+    if stops_reading(&node.op) { awaited(node) } else { reads(node) }
 }
 
 /// `of_step` says which of a plain step's connections count.

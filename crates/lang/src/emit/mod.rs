@@ -5,11 +5,11 @@
 //! arguments and inputs, and numbers everything as [`offshoot_graph::Program`] says.
 
 mod approvals;
-mod branch_checks;
 mod catching;
 mod checksums;
 mod coverage;
 mod crossings;
+mod ends;
 mod file_forms;
 mod file_sizes;
 mod finish;
@@ -30,6 +30,7 @@ mod wiring;
 
 pub use approvals::{bind_to_approvals, unawaited_approval};
 pub use coverage::blocks_cover_streams;
+pub use ends::{Whole, await_checks};
 pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;
 pub use guards::{is_sink, runs_once};

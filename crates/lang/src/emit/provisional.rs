@@ -3,8 +3,9 @@
 //! A caught command drops what it has printed if its input fails, so a failure on that output waits for the input's end.
 //! Behind `stdin()` or a `live` command it can't, and timing would decide which of the two failures counts.
 
+use super::wiring::is_endless;
 use super::{Builder, Owner, runs_once, walk};
-use offshoot_graph::{CommandOption, Graph, GraphId, Node, Op, Shape, WireId};
+use offshoot_graph::{Graph, GraphId, Node, Op, Shape, WireId};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,11 +77,6 @@ pub fn racing_tries(builder: &Builder, registry: &Registry) -> BTreeSet<GraphId>
         tracer.trace(&call);
     }
     tracer.found
-}
-
-fn is_endless(op: &Op) -> bool {
-    matches!(op, Op::Builtin { name, .. } if name == "stdin")
-        || matches!(op, Op::Command(it) if it.has(CommandOption::Live))
 }
 
 /// Says whether any grew.

@@ -9,12 +9,14 @@ pub fn stops_reading(op: &Op) -> bool {
     matches!(op, Op::Builtin { name, .. } if matches!(&**name, "take" | "first" | "zip"))
 }
 
+pub fn is_endless(op: &Op) -> bool {
+    matches!(op, Op::Builtin { name, .. } if name == "stdin")
+        || matches!(op, Op::Command(it) if it.has(CommandOption::Live))
+}
+
 /// Whether its output may go on for as long as it is read.
 pub fn may_not_end(op: &Op) -> bool {
-    match op {
-        Op::Command(command) => command.has(CommandOption::Live) || command.is_stoppable && command.may_be_unchecked(),
-        op => matches!(op, Op::Builtin { name, .. } if name == "stdin"),
-    }
+    is_endless(op) || matches!(op, Op::Command(command) if command.is_stoppable && command.may_be_unchecked())
 }
 
 #[derive(Default)]

@@ -123,6 +123,24 @@ pub enum ExprKind {
     On(Box<Expr>, Box<Expr>),
 }
 
+impl Expr {
+    /// The expressions directly in it. A block has statements instead.
+    pub fn operands(&self) -> Vec<&Self> {
+        use ExprKind::*;
+        match &self.kind {
+            Broken | Literal(_) | Name(_) | Block(_) => Vec::new(),
+            Interpolate(parts) | List(parts) => parts.iter().collect(),
+            Map(entries) => entries.iter().flat_map(|(key, value)| [key, value]).collect(),
+            Record(parts) | Bundle(parts) => parts.iter().map(|(_, part)| part).collect(),
+            Parenthesized(one) | Field(one, _) | Not(one) | Negate(one) | Try(one) | Lambda(_, one) => vec![one],
+            Index(left, right) | Binary(_, left, right) | On(left, right) => vec![left, right],
+            If(condition, then, otherwise) => [&**condition, then].into_iter().chain(otherwise.as_deref()).collect(),
+            Call(call) => call.arguments.iter().map(|argument| &argument.value).collect(),
+            Pipe(head, stages) => [&**head].into_iter().chain(stages).collect(),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operator {
     Plain(BinaryOp),

@@ -90,6 +90,7 @@ fn what_a_finished_step_made_of_an_old_value_is_not_acknowledged_when_the_new_on
     story(
         r#"
         let made = exec(["first", "prelude=9", "differs_from=0"])
+            | take(1)
             | exec(["make", "prelude=99", "head=1", "differs_from=0", "same_length=1", "works_ms=310"])
         # Both values come in one turn, and the first has the group looked at before the second is checked.
         let all = {

@@ -284,7 +284,7 @@ fn a_failure_past_what_a_command_reads_counts_however_late_it_comes() {
 
 #[test]
 fn a_command_still_stops_an_endless_input_that_cannot_fail() {
-    let checked = r#"{ range(3) | map(n => 6 / (3 - n)) | to_json() | sh("cat >&2; seq 0 inf", check: false) }"#;
+    let unchecked = r#"{ range(3) | map(n => n % 2) | to_json() | sh("cat >&2; seq 0 inf", check: false) }"#;
     for input in [
         "range(1_000_000_000_000) | to_json()",
         "range(1_000_000_000_000) | each(n => \"{n}\") | unlines()",
@@ -292,7 +292,7 @@ fn a_command_still_stops_an_endless_input_that_cannot_fail() {
         "range(1_000_000_000_000) | map(n => n % 2) | to_json()",
         "range(1_000_000_000_000) | filter(n => n / (60 * 60) > -1) | each(n => n % 10) | to_json()",
         r#"range(1_000_000_000_000) | map(n => "{n}") | map(n => n + "" + slice(n, 0, 0)) | unlines()"#,
-        &format!("{checked} on engine()"),
+        &format!("{unchecked} on engine()"),
     ] {
         assert_eq!(printed(&format!("let input = {input}\ninput | sh(\"head -2\") | stdout()")), "0\n1\n", "{input}");
     }

@@ -246,7 +246,7 @@ fn a_try_gives_the_files_that_waited_for_the_end_of_a_broken_archive() {
         "mkdir logs; for day in 1 2 3 4; do head -c 300000 /dev/urandom > logs/$day; done
          tar c logs/* | head -c 1000000 > cut; tar cz logs/* | head -c 1000000 > cut.gz",
     );
-    for source in [r#"read("cut")"#, r#"read("cut.gz") | gunzip()"#] {
+    for source in [r#"read("cut")"#, r#"read("cut.gz") | gunzip(peek: true)"#] {
         for rest in
             [r#"}; t.value | take(9) | write_files("out")"#, r#"| take(9) | write_files("out", after: [ready]) }"#]
         {

@@ -6,6 +6,7 @@ mod globs;
 mod memory;
 mod sources;
 mod version;
+mod wholes;
 
 use crate::support::Folder;
 

@@ -7,7 +7,6 @@ use crate::checkpoints::{Checkpoint, End};
 use crate::execution::{Execution, NodeId, State};
 use crate::plan::Contents;
 use crate::streams::{Next, ReaderId};
-use offshoot_graph::Op;
 
 impl Execution {
     /// Says whether the command is to end before its inputs have.
@@ -52,10 +51,8 @@ impl Execution {
 
     /// Says whether it has come as far as counts.
     fn pass_over_rest(&mut self, id: NodeId, input: usize) -> bool {
-        let node = &self.nodes[id];
-        let Op::Command(command) = &node.step().node.op else { unreachable!("it is a command") };
-        let (reader, on_failure) = (node.inputs()[input], command.on_failure);
-        while !self.streams.pos(reader).ended() && self.does_rest_count(id, input, on_failure, false) {
+        let reader = self.nodes[id].inputs()[input];
+        while !self.streams.pos(reader).ended() && self.does_rest_count(id, input) {
             match self.streams.peek(reader, u64::MAX) {
                 Next::Wait => return false,
                 Next::Pieces(pieces) => self.streams.advance(reader, pieces[pieces.len() - 1].1),
