@@ -53,4 +53,4 @@ Forgiving every SIGPIPE let `tar c . | tee release.tar | tar t | grep -q app` ke
 | Forgive only known printers | `tool --version \| head -1` would fail now and then. |
 | Drain every stage | `yes \| head -1` would take until the bound, and then need the list all the same. |
 
-So known printers are forgiven, and the others are drained.
+So known printers are forgiven, and the others are drained. [The rule for scripts](rule-scripts.md) closed that list.

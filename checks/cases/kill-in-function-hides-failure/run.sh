@@ -10,6 +10,6 @@ try() {  # the rest of the substitution, and of the script
 }
 fails() { ! try 'sleep .4; return 3' "$1" && grep -q 'status 3' said; }
 fails 'true' || exit 2
-try 'exec sleep 30' 'none=(); { kill $pid; } 2> /dev/null' || exit 2
+try 'sleep .4' 'stop() { kill $pid; }' || exit 2
 fails 'stop() { kill $pid; }; [ $x = ok ] || stop' || exit 1
 fails 'function stop { kill $pid; }; [ $x = ok ] || stop' || exit 1

@@ -1,7 +1,6 @@
 //! Asks a service to end. The later stages of its pipelines, like the `tee` of `server | tee log`, must outlast the earlier
 //! ones. So they are left to end with their input, and are signalled only if they don't.
 
-use crate::script::RELAY_NAME;
 use offshoot_os::supervise::Survivor;
 use std::collections::BTreeSet;
 
@@ -24,7 +23,7 @@ impl LaterStages {
 
     /// Those to signal at once.
     pub fn others(&self, all: &[Survivor]) -> Vec<u32> {
-        all.iter().filter(|it| it.name != RELAY_NAME).map(|it| it.pid).filter(|pid| !self.0.contains(pid)).collect()
+        all.iter().map(|it| it.pid).filter(|pid| !self.0.contains(pid)).collect()
     }
 
     /// Those that rest although their input has ended. Each is given once.

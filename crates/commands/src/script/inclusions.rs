@@ -3,10 +3,9 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::jobs::DIRECT_SIGNS;
 use super::own_name;
-use super::scan::Inclusion;
 use super::{Edit, Part, Rules, unwrapped, wrapped};
+use offshoot_bash::Inclusion;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
@@ -20,10 +19,8 @@ const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 const PIPED: &[u8] = b"/dev/fd/61";
 /// Where this program finds the script's `stdin`.
 const STDIN: &str = "/dev/fd/60";
-/// These are set for this program if the script has those [`Rules`].
-const SIGNALS_JOBS: &str = "_sh_signals_jobs";
-const SENDS_UNCAUGHT: &str = "_sh_sends_uncaught";
-const INCLUDES_BY_VARIABLE: &str = "_sh_by_variable";
+/// A variable with a letter for each of the [`Rules`] that holds so far.
+const RULES: &str = "_sh_rules";
 
 pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
@@ -31,24 +28,18 @@ pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclu
     [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
 }
 
-/// Defines the function. Text that can hold no pipeline, direct sender or other inclusion costs no process.
+/// Defines the function. Text that can hold no pipeline, substitution, sender or other inclusion costs no process.
 pub(super) fn hook(rules: Rules) -> Vec<u8> {
-    let flags = [
-        (SIGNALS_JOBS, rules.signals_jobs),
-        (SENDS_UNCAUGHT, rules.sends_uncaught_signals),
-        (INCLUDES_BY_VARIABLE, rules.includes_by_variable),
-    ];
-    let settings = String::from_iter(flags.iter().filter(|flag| flag.1).map(|(name, _)| format!("{name}=1 ")));
+    let settings = format!("{RULES}=${{{RULES}-}} _sh_options=${{BASHOPTS-}} ");
     let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; \
         case ${_sh_words[0]-} in eval | trap | source | .) ;; *) return $_sh_status;; esac; \
         case \"${_sh_words[0]}:${_sh_words[*]:1}\" in ";
-    let senders = String::from_iter(DIRECT_SIGNS.map(|sign| format!("[et]*:*{sign}*kill* | ")));
-    let call = "[et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
+    let call = "[et]*:*kill* | [et]*:*=*\\$\\(* | [et]*:*=*\\`* | [et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
         _sh_code=$(exec 60<&0; builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || _sh_code=";
     [
+        format!("{RULES}={}; ", rules.letters()).as_bytes(),
         start.as_bytes(),
-        senders.as_bytes(),
         call.as_bytes(),
         settings.as_bytes(),
         own_name::SETTING.as_bytes(),
@@ -81,15 +72,18 @@ pub fn script_main() -> ! {
 }
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
-    let refusal = |why: String| [b"echo ", &quoted(why.as_bytes())[..], b" >&2; exit 2"].concat();
-    let is_set = |name| std::env::var_os(name).is_some();
-    let rules = Rules {
-        signals_jobs: is_set(SIGNALS_JOBS),
-        sends_uncaught_signals: is_set(SENDS_UNCAUGHT),
-        includes_by_variable: is_set(INCLUDES_BY_VARIABLE),
+    let variable = |name| std::env::var(name).unwrap_or_default();
+    let mut rules =
+        Rules { has_lastpipe: variable("_sh_options").contains("lastpipe"), ..Rules::from(&*variable(RULES)) };
+    let code = code_for(words, &mut rules)?;
+    let is_check = words.first() == Some(&unwrapped::CHECK.as_bytes());
+    Some(if is_check { code } else { [format!("{RULES}={}; ", rules.letters()).into(), code].concat() })
+}
+
+fn code_for(words: &[&[u8]], rules: &mut Rules) -> Option<Vec<u8>> {
+    let mut if_changed = |text: &[u8]| {
+        Some(wrapped(text, Part::Included, rules).unwrap_or_else(|why| refusal(&why))).filter(|new| new != text)
     };
-    let if_changed =
-        |text: &[u8]| Some(wrapped(text, Part::Included, rules).unwrap_or_else(refusal)).filter(|new| new != text);
     let all_quoted = |words: &[&[u8]]| Vec::from_iter(words.iter().map(|word| quoted(word))).join(&b' ');
     let new_words = match words {
         [name, command, file, values @ ..] if *name == unwrapped::CHECK.as_bytes() => {
@@ -120,6 +114,12 @@ fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
         _ => return None,
     };
     Some(new_words.map_or_else(Vec::new, |words| [b"_sh_words=(", &words[..], b")"].concat()))
+}
+
+/// Leaves a failed substitution's note, so that no subshell or condition can hide it.
+pub(super) fn refusal(why: &str) -> Vec<u8> {
+    let rest = br#" >&2 || :; builtin echo 2 >> "${_sh_note:-/dev/null}"; builtin kill -URG $$; builtin exit 2"#;
+    [b"builtin echo ", &quoted(why.as_bytes())[..], rest].concat()
 }
 
 /// The file that `source` would read, and whether reading it here may take its text away.

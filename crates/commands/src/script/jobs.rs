@@ -3,8 +3,6 @@
 //! Bash keeps only the last stage's status of a job that has ended. So a failed stage leaves a file, named after the shell
 //! that started the job and the job's number there. And a bare `wait` gives no status at all, so a function takes its place.
 
-use super::scan::unquoted;
-
 /// Follows each `&`.
 pub(super) const ENROL: &str = " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
 
@@ -39,6 +37,8 @@ pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _
         builtin unset "_sh_jobs[$_sh_job]";
     done;
     ((_sh_named)) || { _sh_last=0; builtin wait || _sh_last=$?; };
+    ((_sh_last || !_sh_first)) || builtin echo "line ${BASH_LINENO[0]-}: wait: a job failed with status $_sh_first."
+        'To allow that, write wait $job || true' >&2 || :;
     builtin return $((_sh_last ? _sh_last : _sh_first)); };
     _sh_wait() { builtin local _sh_job; _sh_last=0; builtin wait "$@" || _sh_last=$?;
     for _sh_job in "${!_sh_jobs[@]}"; do
@@ -103,25 +103,6 @@ pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sen
 /// Goes before a sender that no function can stand for. A shell that has only imported the text leaves it out.
 pub(super) const SEND: &str = r#"${_sh_sends+"_sh_send"} "#;
 
-/// Whether a command's words run a program that sends signals. They may start with the options of `command`, and with
-/// `env` or `sudo` and their settings.
-pub(super) fn is_sender(words: &[u8]) -> bool {
-    let words = unquoted(words);
-    let mut is_launched = false;
-    for word in words.split(u8::is_ascii_whitespace) {
-        match word.rsplit(|&byte| byte == b'/').next().unwrap_or_default() {
-            _ if is_launched && (word.starts_with(b"-") || word.contains(&b'=')) => {}
-            b"" | b"-p" | b"--" => {}
-            b"env" | b"sudo" => is_launched = true,
-            name => return matches!(name, b"kill" | b"pkill" | b"killall"),
-        }
-    }
-    false
-}
-
-/// A sender that no function can stand for has one of these before it.
-pub(super) const DIRECT_SIGNS: [&str; 5] = ["/", "command", "builtin", "env", "sudo"];
-
 /// The commands that send signals, each with the body of the function that takes its place.
 const SENDERS: [(&str, &str); 4] = [
     ("kill", r#": "$(_sh_excuse _sh_listed "$@" || :)"; builtin kill "$@""#),
@@ -168,18 +149,3 @@ pub(super) fn watch_senders(may_use: impl Fn(&str) -> bool) -> String {
 pub(super) fn on_one_line(code: &str) -> String {
     code.lines().flat_map(|line| [line.trim_start(), " "]).collect()
 }
-
-/// What a wrapper that passes signals on calls its process, so that the guard doesn't signal its program twice.
-pub const RELAY_NAME: &str = "sh-relay";
-
-/// A signal to a job hits its wrappers, and not its programs. One that comes before the program's start is passed on after it.
-/// The stage is in no subshell of its own, so that `$!` is its program.
-pub(super) const START_PASSING_SIGNALS: &str = "{ { _sh_status=$? _sh_word=$_ _sh_signal= _sh_body=; builtin trap - ERR; \
-    for _sh_name in TERM HUP USR1 USR2; do builtin trap \
-    '_sh_again=1 _sh_signal='$_sh_name'; builtin kill -$_sh_signal $_sh_body 2>&- || :' $_sh_name; done; \
-    : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
-
-pub(super) const WAIT_PASSING_SIGNALS: &str = "_sh_again=1 _sh_early=$_sh_signal _sh_body=$!; \
-    builtin printf sh-relay 2>/dev/null >| /proc/self/comm || :; \
-    [[ ! $_sh_early ]] || builtin kill -$_sh_early $! || :; \
-    while [[ $_sh_again ]]; do _sh_again= _sh_status=0; builtin wait $! || _sh_status=$?; done; ";

@@ -3,8 +3,8 @@
 //! Bash protects that array only if it has made it itself. If it has inherited a variable of that name, the script can put
 //! a plain array in its place, which bash keeps up just the same.
 
-use super::has;
 use bytes::Bytes;
+use offshoot_bash::has;
 
 const NAME: &str = "BASH_SOURCE";
 

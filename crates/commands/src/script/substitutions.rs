@@ -37,16 +37,31 @@ pub(super) fn check(awaits: &str) -> String {
     )
 }
 
+/// Starts a `$(...)` in included text that the compiler would have refused. Bash takes arithmetic with a wrapper in it for a command.
+pub(super) fn refusal_in_arithmetic(line: &str) -> String {
+    format!(
+        "builtin echo {line}: bash may ignore the failure of a command substitution in this arithmetic or subscript. \
+         Assign it to a variable first >&2; _sh_status=2; {NOTE}builtin echo 1; builtin exit 2; "
+    )
+}
+
+/// Tells the shell which process holds the pipe of the substitution at this place, and which time round that is.
+pub(super) fn enrol(at: usize) -> String {
+    format!(
+        "[[ ! ${{_sh_note-}} ]] || builtin echo ${{_sh_turn{at}-0}} $BASHPID >| \"$_sh_note.${{_sh_nearest-}}.relay{at}\" || :; "
+    )
+}
+
 /// Carries the output of the [`Role::Worker`] at this place of the script, and takes the rest once its reader has stopped.
 /// If it has to cut that off, it stays a while, so that the shell hears of the failure before it goes on.
 pub(super) fn relay(at: usize) -> String {
     format!(
         "> >({{ builtin set +e; builtin trap - ERR; \
-         [[ ${{_sh_note-}} ]] && builtin echo $BASHPID >| \"$_sh_note.${{_sh_nearest-}}.relay{at}\"; \
-         PATH=/usr/bin:/bin:$PATH command cat && builtin exit; _sh_status=$?; \
+         {}PATH=/usr/bin:/bin:$PATH command cat && builtin exit; _sh_status=$?; \
          if {HAS_NO_READER}; then [[ -o pipefail ]] || builtin exit; ( {DRAIN}); builtin read -r -d '' -n 1 -t 1; \
          (($? == 1)) || PATH=/usr/bin:/bin:$PATH exec sleep 9 </dev/null; \
-         elif builtin kill -0 $$; then {NOTE}{SIGNAL}fi; builtin exit; }} 2>/dev/null) "
+         elif builtin kill -0 $$; then {NOTE}{SIGNAL}fi; builtin exit; }} 2>/dev/null) ",
+        enrol(at)
     )
 }
 
@@ -57,22 +72,30 @@ pub(super) const CLOSE_SPARE_PIPE: &str = "{ _sh_status=$? _sh_word=$_; \
     if [[ /dev/fd/$_sh_fd -ef /dev/fd/1 ]]; then builtin eval \"exec $_sh_fd>&-\"; builtin break; fi; done'; \
     : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
 
-/// Waits for that relay while it has no reader, for as long as [`DRAIN`] does.
-pub(super) fn await_relay(at: usize) -> String {
+/// Waits for the process that has enrolled, while it has no reader and for as long as [`DRAIN`] does. A command that
+/// reads nothing may be over before that has started. One that failed may never have started it.
+pub(super) fn await_end(at: usize, line: &str) -> String {
+    let nap = "command -p sleep 0.01 || command sleep 0.01 || :";
     format!(
-        "_sh_until=$((SECONDS + 11)) _sh_late=; [[ $- = *e* && -o pipefail ]] \
-         && IFS= builtin read -r _sh_relay <\"${{_sh_note-}}.$BASHPID.relay{at}\" \
-         && while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
-         ((SECONDS < _sh_until)) || {{ _sh_late=1 _sh_status=141; {NOTE}break; }}; \
-         command -p sleep 0.01 || command sleep 0.01 || :; done; \
-         [[ ! $_sh_late ]]; }} 2>&- || builtin echo \"a process substitution was still at work 10 s after its reader had \
-         stopped. Send its output to a file, or end it with || true\" >&2 || :; {{ "
+        "_sh_until=$((SECONDS + 11)) _sh_late= _sh_relay=; [[ $- = *e* && -o pipefail && ${{_sh_note-}} ]] && {{ \
+         until IFS=' ' builtin read -r _sh_turn _sh_relay <\"$_sh_note.$BASHPID.relay{at}\" && [[ $_sh_turn = $_sh_turn{at} ]] \
+         || ((_sh_status || SECONDS >= _sh_until)); do {nap}; done; \
+         while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
+         ((SECONDS < _sh_until)) || {{ _sh_late=1 _sh_status=141; {NOTE}break; }}; {nap}; done; }}; \
+         [[ ! $_sh_late ]]; }} 2>&- || builtin echo \"{line}: a process substitution was still at work 10 s after its reader \
+         had stopped. Start a server with server &, send other output to a file, or end the substitution with || true\" >&2 || :; {{ "
     )
 }
 
-/// Opens a group around a command that has substitutions. It may be in a subshell, which has lost the trap.
-pub(super) const ARM: &str = "{ { _sh_status=$? _sh_word=$_ _sh_nearest=${BASHPID-}; builtin trap -- \"${_sh_stop--}\" URG; \
-    : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
+/// Opens a group around a command that has substitutions, of which these are awaited. It may be in a subshell, which has
+/// lost the trap.
+pub(super) fn arm(awaited: &[usize]) -> String {
+    let turns = String::from_iter(awaited.iter().map(|at| format!(" _sh_turn{at}=$((${{_sh_turn{at}-0}} + 1))")));
+    format!(
+        "{{ {{ _sh_status=$? _sh_word=$_ _sh_nearest=${{BASHPID-}}{turns}; builtin trap -- \"${{_sh_stop--}}\" URG; \
+         : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); }} 2>&-; "
+    )
+}
 
 /// What the wrapper of a `>(...)` calls its process, by which the guard knows that it is no daemon.
 pub const READER_NAME: &str = "sh-reader";
@@ -84,8 +107,9 @@ const RETURN: &str =
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Role {
     Reader,
+    /// A `<(...)` that may lose its reader.
     Writer,
-    /// A `<(...)` that may do more than print, so it must not lose its reader.
+    /// One that must not.
     Worker,
     /// A `$(...)`. It sends no signal, since bash 5.2 misreads a trap that runs while it expands the next one.
     Assigned,
@@ -96,8 +120,8 @@ pub(super) enum Role {
 /// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a function that is called as a condition.
-pub(super) fn end(role: Role, is_tested: bool) -> Vec<&'static str> {
-    let start = ") <&0 & { _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; ";
+pub(super) fn end(role: Role, is_tested: bool, enrolment: &str, line: &str) -> String {
+    let start = &format!(") <&0 & {{ _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; {enrolment}")[..];
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
         if role == Role::Worker { "[[ ! -o pipefail ]] && " } else { "" },
@@ -110,14 +134,26 @@ pub(super) fn end(role: Role, is_tested: bool) -> Vec<&'static str> {
     } else {
         "case $(builtin trap - ERR; builtin false; builtin echo lax) in ('') "
     };
-    let tell =
-        [look, NOTE, if role == Role::Assigned { "" } else { SIGNAL }, ";; esac; builtin exit $_sh_status; } 2>&-; } "];
+    let kind = if role == Role::Assigned { "command" } else { "process" };
+    let complaint = format!(
+        "_sh_counts=1;; (*) _sh_counts=;; esac; [[ $_sh_counts ]] || builtin exit $_sh_status; builtin trap '' PIPE; }} 2>&-; \
+         {{ builtin set +x; }} 2>&-; builtin echo \"{line}: a {kind} substitution failed with status $_sh_status. \
+         To allow that, end it with || true\" >&2 || :; {{ "
+    );
+    let tell = [
+        look,
+        &complaint,
+        NOTE,
+        if role == Role::Assigned { "" } else { SIGNAL },
+        "builtin exit $_sh_status; } 2>&-; } ",
+    ];
     let naming = ["builtin printf ", READER_NAME, " 2>/dev/null >| /proc/self/comm || :; "];
-    match role {
+    let parts = match role {
         Role::Reader => [&[start][..], &naming, &wait, &tell].concat(),
         Role::TestedSource => [&[start][..], &wait, &[RETURN]].concat(),
         _ => [&[start][..], &wait, &["((_sh_status != 137)) || builtin kill -0 $$ || builtin exit; "], &tell].concat(),
-    }
+    };
+    parts.concat()
 }
 
 /// Whose script it is. Those that share a folder leave their notes apart.

@@ -59,10 +59,10 @@ fn a_stage_that_only_lost_its_reader_is_forgiven_anywhere() {
         "until yes | grep -q y; do exit 1; done; echo y",
         "f() { yes | grep -q y; }; f && echo y",
         "function f { yes | head -1; }\nf",
-        "while :; do echo y; done | head -1",
-        "for ((;;)); do echo y; done 2>&1 |\n  head -1",
-        "{ trap : EXIT; yes; } | head -1",
-        "exec yes | head -1",
+        "LC_ALL=C tr '\\0' y < /dev/zero 2>&1 |\n  head -c 1",
+        "{ env yes || true; } | head -1",
+        "{ while :; do printf 'y\\n%060000d'; done || true; } | head -1",
+        "mkdir d; head -c 1 /dev/zero > d/y; truncate -s 1T d/y; tar c -C d y | head -c 1",
         "case a in (b|a) yes | head -1;; esac",
         "cat <<END\n$(yes | grep -q y && echo y)\nEND",
         "cat <(yes | grep -q y && echo y)",
@@ -147,7 +147,10 @@ fn all_else_is_as_in_plain_bash() {
         "echo 'echo $A $1' > lib; A=1 . ./lib b; 2>&1 command \\. ./lib c; echo ${A-unset}",
         "trap 'echo \"$? $A\"' EXIT; A=a; exit 3",
         "r() { trap 'echo trailer >> f; exit' TERM; echo header > f; for n in $(seq 3000); do sleep 0.01; done; }
-         r | cat & until [ -s f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f",
+         r > >(cat) & until [ -s f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f",
+        "shopt -s lastpipe; set +e; (echo a; exit 3) | read x; echo ${PIPESTATUS[*]} $x",
+        "for f in <(echo a); do cat $f; done",
+        "f() { cat $2; (($1)) || f 1 <(echo b); }; f 0 <(echo a); for n in 1 2; do : <(:); done",
     ] {
         let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));
         assert!(!plain.stdout.is_empty(), "{script}");
@@ -186,7 +189,7 @@ fn any_text_is_scanned_to_its_end() {
 fn the_parentheses_of_wrappers_are_balanced() {
     let text = argv(b"cat <(:) >(:)").unwrap().pop().unwrap();
     let substitutions = &text[text.windows(4).position(|it| it == b"cat ").unwrap()..];
-    assert_eq!(super::has(substitutions, "("), super::has(substitutions, ")"));
+    assert_eq!(offshoot_bash::has(substitutions, "("), offshoot_bash::has(substitutions, ")"));
 }
 
 fn assert_results(cases: &[(&str, i32, &str)]) {
@@ -205,7 +208,15 @@ fn a_stage_that_does_more_than_print_finishes_or_fails_the_script() {
         ("if env yes | grep -q y; then echo yes; fi; echo on", 141, ""),
         ("{ env yes || true; } | head -1; env yes | head -1 || true; echo on", 0, "y y on"),
         ("set +o pipefail; env yes | head -1; echo on", 0, "y on"),
-        ("shopt -s lastpipe; env echo a | read x; echo $x", 0, "a"),
+        ("shopt -s lastpipe; env seq 200000 | read x; echo $x", 0, "1"),
+        ("o=last; shopt -s ${o}pipe; echo a | read x; echo $x", 2, ""),
+        ("seq 200000 > a; p='{ print > \"b\"; print }'; awk \"$p\" a | head -1; wc -l < b", 0, "1 200000"),
+        ("mkdir d; seq -f d/%0200g 2000 | xargs touch; a=(-print -delete); find d \"${a[@]}\" | head -c 0; ls", 0, ""),
+        ("mkdir d; seq 200000 > d/a; o=--remove-files; tar c $o d | head -c 0; ls", 0, ""),
+        ("seq 200000 | tee all | head -1 & wait; wc -l < all", 0, "1 200000"),
+        ("set +e; if env yes | grep -q y; then echo yes; else echo no; fi", 141, ""),
+        ("{ if env yes | grep -q y; then echo yes; else echo no; fi; } || true", 141, ""),
+        ("{ env yes; true || true; } | head -1; echo on", 141, "y"),
     ]);
 }
 
@@ -214,7 +225,7 @@ fn wait_reports_each_failure_that_the_script_has_neither_caused_nor_seen() {
     let ended = "while kill -0 $! 2>&-; do sleep 0.01; done; sleep 0; jobs > /dev/null";
     assert_results(&[
         (&format!("(exit 3) | cat & {ended}; wait $!; echo on"), 3, ""),
-        (&format!("trap 'kill $(jobs -p) || :' EXIT; (exit 3) | cat & {ended}; wait $!; echo on"), 3, ""),
+        (&format!("trap 'kill -9 $! || :' EXIT; (exit 3) | cat & {ended}; wait $!; echo on"), 3, ""),
         (&format!("( (exit 3) | cat & {ended}; wait ); echo on"), 3, ""),
         (&format!("set -u; false | cat & wait $! || echo seen; true | cat & {ended}; wait $!; wait"), 0, "seen"),
         ("(exit 4) & true & wait; echo on", 4, ""),
@@ -225,7 +236,7 @@ fn wait_reports_each_failure_that_the_script_has_neither_caused_nor_seen() {
             0,
             "on",
         ),
-        ("trap 'kill %1 || :' EXIT; yes | head -1 & wait $!", 0, "y"),
+        ("trap 'kill $! || :' EXIT; yes | head -1 & wait $!", 0, "y"),
     ]);
 }
 
@@ -290,8 +301,8 @@ fn a_signal_excuses_only_the_job_that_the_script_sent_it_to() {
         ("", "command builtin kill $!"),
         ("", "env -- A=pkill kill $!"),
         ("", "xargs -a pid -- kill"),
-        ("| cat", "kill %%"),
-        ("| cat", "kill $(jobs -p)"),
+        ("> >(cat)", "kill %%"),
+        ("> >(cat)", "kill $(jobs -p)"),
         ("| cat | cat", "kill -s KILL -- $(cat pid)"),
     ] {
         assert_results(&[(&format!("set -u; IFS=,; {server} {rest} & {up}; {stop}; wait; echo on"), 0, "on")]);
@@ -303,7 +314,12 @@ fn a_reader_that_stops_early_hides_no_verdict() {
     assert_results(&[
         ("seq 100000 > a; : > b; git diff --no-index --exit-code a b | head -c 0; echo on", 1, ""),
         ("test() { seq 100000; return 3; }; test | head -1; echo on", 3, "1"),
-        ("eval 'test() { seq 100000; return 3; }'; test | head -1; echo on", 141, "1"),
+        ("eval 'test() { seq 100000; return 3; }'; test | head -1; echo on", 3, "1"),
+        ("cat() { seq 100000; return 3; }; cat | head -1; echo on", 3, "1"),
+        ("eval 'cat() { seq 100000; return 3; }'; cat | head -1; echo on", 141, "1"),
+        ("seq 200000 > log; { cat log; grep --quiet PASS log; } | head -1; echo on", 1, "1"),
+        ("seq 200000 > log; { cat log; grep PASS log > /dev/null; } | head -1; echo on", 1, "1"),
+        ("{ seq 200000; false; } | head -1 & wait; echo on", 1, "1"),
         ("{ seq 100000; [ -e passed ]; } | head -1; echo on", 1, "1"),
         ("f() { seq 100000; return 3; }; head -1 <(f); echo on", 3, "1"),
         ("head -1 <(echo 1; sleep 0.2; exit 3); echo on", 3, "1"),
@@ -315,24 +331,18 @@ fn a_reader_that_stops_early_hides_no_verdict() {
 }
 
 #[test]
-fn a_program_that_is_told_to_write_a_file_or_to_judge_is_no_printer() {
-    let prints = |command: &&str| super::printers::printer(command.as_bytes()).is_some();
-    let others = [
-        "tar -c -vf o.tar d",
-        "tar -cv --file o.tar d",
-        "tar cv --file=o.tar d",
-        "gzip -v d/*",
-        "zstd -o a",
-        "dd of=a",
-        "sort -uo a a",
-        "uniq a b",
-        "sed -Ei s/a/b/ c",
-        "jq -re .a",
-    ];
-    assert_eq!(others.into_iter().find(prints), None);
-    let printers =
-        ["tar c d", "tar -c -zf - d", "tar tf a", "gzip -dc a", "gzip -9", "dd if=a", "sort -u a", "jq -r .a"];
-    assert_eq!(printers.into_iter().find(|it| !prints(it)), None);
+fn a_failure_that_bash_would_ignore_names_its_line() {
+    for (script, words) in [
+        ("touch f\nwhile read x; do :; done < <(grep y f)", "line 2: a process substitution failed with status 1"),
+        ("\n\necho > >(cat; exit 3); wait $!", "line 3: a process substitution failed with status 3"),
+        ("\nx=$(exit 4)$(true)", "line 2: a command substitution failed with status 4"),
+        ("\nenv yes | head -1", "line 2: a stage of a pipeline was cut off"),
+        ("(exit 5) &\nwait", "line 2: wait: a job failed with status 5"),
+    ] {
+        let Output { status, stderr, .. } = run(script);
+        let said = String::from_utf8(stderr).unwrap();
+        assert!(!status.success() && said.contains(words), "{script}: {said}");
+    }
 }
 
 #[test]
@@ -342,38 +352,31 @@ fn a_daemon_that_a_substitution_starts_does_not_hold_up_its_reader() {
 }
 
 #[test]
-fn a_substitution_that_the_script_goes_on_to_kill_is_not_waited_for() {
-    let start = "mkfifo go; exec 3<> go; server() { echo 80; read -t 100 <&3; }; read port < <(server)";
-    for stop in [
-        "kill $!",
-        "echo | cat; kill $!",
-        "pid=$!; true & kill $pid",
-        "pid=$!; trap 'kill \"$pid\" || :' EXIT",
-        "all+=($!); true || exit 1; kill \"${all[@]}\"",
-    ] {
-        assert_results(&[(&format!("{start}; {stop}; echo >&3; echo $port"), 0, "80")]);
-    }
+fn a_server_in_a_substitution_fails_with_the_form_that_works() {
+    // No guard kills what is left here, so that mustn't hold an output.
+    let start = "exec 2> said; server() { echo 80; exec sleep 40; }";
+    let (status, said) = result(&format!("{start}; trap 'cat said' EXIT; read port < <(server); kill $!"));
+    assert!(status == Some(141) && said.contains("Start a server with server &"), "{said}");
+    assert_results(&[
+        (&format!("{start}; server > log & until read port < log; do :; done; kill $!; wait; echo $port"), 0, "80"),
+        (&format!("{start}; exec 4< <(server); read port <&4; kill $!; echo $port"), 0, "80"),
+    ]);
 }
 
 #[test]
-fn a_substitution_is_not_taken_for_a_job_that_comes_before_or_after_it() {
-    for script in [
-        "a & head <(check) | cat; kill $!",
-        "a & x=$(head <(check)); kill $!",
-        "a & (head <(check)); kill $!",
-        "head <(check); a & kill $!",
-        "a & job=$!; head <(check); pid=$!; kill $job",
-        "head <(check); { a & kill $!; }",
-        "f() { a & }; head <(check); f; kill $!",
-        "head <(check); . lib; kill $!",
-    ] {
-        assert!(super::scan::outline(script.as_bytes()).is_ok_and(|it| it.servers.is_empty()), "{script}");
-    }
+fn a_substitution_is_waited_for_though_nothing_reads_it() {
+    assert_results(&[
+        (": <(sleep 0.2; exit 3); echo on", 3, ""),
+        (": <(cat missing); echo on", 1, ""),
+        ("for n in 0 0 4; do : <(sleep 0.1; exit $n); echo $n; done", 4, "0 0"),
+        (": <(cat <(true); sleep 0.2; exit 3); echo on", 3, ""),
+    ]);
 }
 
 #[test]
-fn a_substitution_that_may_escape_its_kill_is_waited_for() {
+fn a_substitution_is_waited_for_whatever_follows() {
     for rest in [
+        "kill $!",
         "pid=$!; if [ $x = bad ]; then kill $pid; fi",
         "[ $x = ok ] || kill $!",
         "kill -0 $! || :",

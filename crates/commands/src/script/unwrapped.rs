@@ -1,7 +1,7 @@
 //! Ends a script in which text without wrappers would give a wrong result in silence.
 
 use super::inclusions::{program, quoted};
-use super::{has, scan};
+use offshoot_bash::{self as scan, has};
 
 /// The first word by which the trap asks this program about a command.
 pub(super) const CHECK: &str = "check";

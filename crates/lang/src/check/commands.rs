@@ -115,7 +115,11 @@ impl Checker<'_> {
             let help = "values go through `env`, so that they can never be run: `sh('''echo \"$NAME\"''', env: { NAME: name })`";
             return self.fail(Diagnostic::at(script.span, "`sh` takes only literal text").help(help));
         };
-        Some(Expr::List(vec![Expr::Const(Value::string(without_indentation(text.as_bytes())))]))
+        let text = without_indentation(text.as_bytes());
+        if let Some(refusal) = offshoot_bash::refusal(&text) {
+            return self.fail(Diagnostic::at(script.span, refusal.why).help(refusal.help));
+        }
+        Some(Expr::List(vec![Expr::Const(Value::string(text))]))
     }
 
     fn argv(&mut self, argv: Given) -> Option<Expr> {

@@ -11,6 +11,11 @@ fn run(script: &str, library: &str, status: &str) -> Ended {
     folder.start_body(&format!("sh('''{script}\n''', files: read_files(\"in/*\")) | stdout()"), "").ends(status)
 }
 
+fn assert_fails_with(script: &str, library: &str, words: &str) {
+    let said = run(script, library, "failed").stderr;
+    assert!(said.contains(words), "{script}: {library}: {said}");
+}
+
 #[test]
 fn included_text_is_strict_however_it_is_included() {
     for script in [
@@ -125,9 +130,41 @@ fn a_file_that_asks_for_its_name_gets_it_and_is_strict() {
 
 #[test]
 fn a_script_can_signal_a_job_that_included_text_has_started() {
-    let library = "(trap 'echo signalled > f; exit' TERM; : > f; for n in $(seq 2000); do sleep 0.01; done) | cat &";
+    let library = "(trap 'echo signalled > f; exit' TERM; : > f; for n in $(seq 2000); do sleep 0.01; done) > >(cat) &";
     let script = ". ./lib; until [ -e f ]; do sleep 0.01; done; kill $(jobs -p); wait; cat f";
     assert_eq!(run(script, library, "succeeded").text(), "signalled\n");
+}
+
+#[test]
+fn a_background_pipeline_is_refused_beside_a_signal_to_jobs_in_any_text() {
+    let words = "can't be used beside a `kill` by `%` or `jobs`";
+    run("trap 'kill -9 $(jobs -p) || :' EXIT; false | cat & wait $!", "", "invalid").assert_says(words);
+    for (script, library) in [
+        ("(. ./lib) || true; kill %1 || true", "false | cat &"),
+        ("true | cat & . ./lib", "kill %1 || true"),
+        ("eval \"$(head -1 lib)\"; eval \"$(tail -1 lib)\"", "true | cat &\nkill %1 || true"),
+    ] {
+        assert_fails_with(script, library, words);
+    }
+}
+
+#[test]
+fn no_arithmetic_or_subscript_hides_a_failure() {
+    for form in ["total=$(( $(wc -l < a) + $(wc -l < b) ))", "declare -A total; total[$(echo 0)]=$(wc -l < a)"] {
+        run(form, "", "invalid").assert_says("line 1 of the script has `$(...)` in an assignment's arithmetic");
+        for script in ["seq 3 > b; . ./lib", "seq 3 > b; eval \"$(cat lib)\" || true"] {
+            assert_fails_with(script, form, "line 1 of included text: bash may ignore the failure");
+        }
+        let library = format!("unused() {{ {form}; }}; n=$(( $(wc -l < a) + 1 ))");
+        assert_eq!(run("seq 7 > a; . ./lib; echo $n", &library, "succeeded").text(), "8\n");
+        assert_fails_with(". ./lib; echo $n", &library, "No such file");
+    }
+}
+
+#[test]
+fn included_text_keeps_the_last_stage_in_the_shell_if_the_script_asks() {
+    assert_eq!(run("shopt -s lastpipe; . ./lib; echo $x", "env seq 200000 | read x", "succeeded").text(), "1\n");
+    assert_fails_with(". ./lib; echo a | read x; echo $x", "shopt -s lastpipe", "has turned lastpipe on");
 }
 
 #[test]

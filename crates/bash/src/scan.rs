@@ -1,10 +1,8 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
-use super::has;
-use super::jobs::{DIRECT_SIGNS, is_sender};
-use super::printers::{only_checks, printer};
-use super::servers::{Handles, is_function_head};
-use std::collections::BTreeSet;
+use crate::calls::{DIRECT_SIGNS, is_sender, printer};
+use crate::has;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The scanner recurses. No script that a person wrote comes near this.
@@ -18,8 +16,14 @@ pub struct Outline {
     pub job_ends: Vec<usize>,
     /// Where each command starts that sends a signal past any function, as `command kill` and `/bin/kill` do.
     pub direct_senders: Vec<usize>,
-    /// The commands that have substitutions of their own.
-    pub substituting: Vec<Range<usize>>,
+    /// Where the first pipeline of several stages starts that is followed by `&`.
+    pub job_pipeline: Option<usize>,
+    /// Comments, and the bodies of here-documents that aren't expanded.
+    pub inert: Vec<Range<usize>>,
+    /// Where each `$(...)` starts that is in an assignment's arithmetic or subscript.
+    pub hidden_captures: Vec<usize>,
+    /// The commands that have substitutions of their own, and where those start.
+    pub substituting: Vec<(Range<usize>, Vec<usize>)>,
     /// Where those start whose substitutions are in assignments.
     pub assignments: BTreeSet<usize>,
     /// Where the substitutions start whose commands' status is tested, but not ignored.
@@ -27,10 +31,8 @@ pub struct Outline {
     pub inclusions: Vec<Inclusion>,
     /// The inside of each `<(...)` and `>(...)`, and of each `$(...)` in an assignment that doesn't give that its status.
     pub substitutions: Vec<Range<usize>>,
-    /// Where each `<(...)` starts that may do more than print, and whose failure counts.
-    pub working: BTreeSet<usize>,
-    /// Where those start that the script is sure to kill.
-    pub servers: BTreeSet<usize>,
+    /// Where each `<(...)` starts whose failure counts, and whether it is one call that only prints.
+    pub awaited: BTreeMap<usize, bool>,
     /// Where those start that a command sources whose status is tested.
     pub tested_sources: Vec<usize>,
     /// Whether it may run pipelines that none of those leads to.
@@ -61,20 +63,24 @@ pub struct Stage {
     pub joins_stderr: bool,
     /// Its pipeline is followed by `&`.
     pub is_job: bool,
-    /// It is followed by `|| true`, or is part of something that is.
+    /// It is followed by `|| true`, or is part of something that is with no other test between.
     pub is_ignored: bool,
+    is_tested: bool,
     pub output: Output,
-    /// The names by which its commands are taken to only print, with blanks between.
-    pub printers: String,
     /// The stage before it must not lose its reader.
     pub drains: bool,
+    /// It must not lose its reader, and the next stage can have no wrapper to see to that.
+    pub needs_relay: bool,
 }
 
 /// What a stage's printing is to it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Output {
-    OnlyWork,
+    /// It is one call of this printer.
+    OnlyWork(&'static str),
     PartOfWork,
+    /// Likewise, but it is written as `{ stage || true; }`.
+    Dispensable,
     /// It is the last, so that is a matter for the stage around it, if there is one.
     Inherited,
 }
@@ -117,24 +123,35 @@ struct Scanner<'t> {
     last_array: usize,
     /// Where each `<(...)` starts that is sourced or is the target of a redirection, and whether it is the former.
     redirected: Vec<(usize, bool)>,
-    /// Where the last thing starts that may do more than print.
-    last_effect: Option<usize>,
-    /// Where each command starts that only prints, and its name.
-    printers: Vec<(usize, &'t str)>,
-    /// The names of those that it has defined so far.
+    /// The last simple command that was one call of a printer, with that one's name.
+    last_printer: Option<(Range<usize>, &'static str)>,
+    /// The last pipeline that was followed by `|| true`.
+    last_ignored: Range<usize>,
+    /// Where the substitutions start whose command isn't over yet.
+    unclaimed: Vec<usize>,
+    /// A pipeline's last stage must run in the shell itself.
+    has_lastpipe: bool,
+    /// The names of the functions that it has defined so far.
     functions: BTreeSet<&'t str>,
     /// Where the substitutions before a `|| true` start.
     ignored: BTreeSet<usize>,
     /// The inside of each `$(...)` that is in no other which has ended.
     captures: Vec<Range<usize>>,
+    /// Where those start that are in arithmetic or an assigned subscript, and what closes that.
+    computed: BTreeMap<usize, u8>,
     outline: Outline,
 }
 
 pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
-    let mut scanner = Scanner::new(text);
+    outline_with(text, false)
+}
+
+/// For text that may run with the option `lastpipe`, though it doesn't say so itself.
+pub fn outline_with(text: &[u8], has_lastpipe: bool) -> Result<Outline, Stop> {
+    let mut scanner = Scanner { has_lastpipe: has_lastpipe || has(text, "lastpipe") > 0, ..Scanner::new(text) };
     scanner.list("")?;
     scanner.here_bodies()?;
-    scanner.outline.working.retain(|start| !scanner.ignored.contains(start));
+    scanner.outline.awaited.retain(|start, _| !scanner.ignored.contains(start));
     Ok(scanner.outline)
 }
 
@@ -155,7 +172,7 @@ pub fn starts_with_inclusion(value: &[u8]) -> bool {
     )
 }
 
-pub fn unquoted(word: &[u8]) -> Vec<u8> {
+pub(crate) fn unquoted(word: &[u8]) -> Vec<u8> {
     let (mut plain, mut quote, mut bytes) = (Vec::new(), None, word.iter().copied().peekable());
     while let Some(byte) = bytes.next() {
         match (quote, byte) {
@@ -173,7 +190,7 @@ fn ends_word(byte: &u8) -> bool {
     b" \t\n;&|()<>".contains(byte)
 }
 
-pub fn is_in_name(byte: u8) -> bool {
+fn is_in_name(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_'
 }
 
@@ -195,9 +212,12 @@ impl<'t> Scanner<'t> {
             awaited: Vec::new(),
             last_array: 0,
             redirected: Vec::new(),
-            last_effect: None,
+            last_printer: None,
+            last_ignored: 0..0,
+            unclaimed: Vec::new(),
+            has_lastpipe: false,
+            computed: BTreeMap::new(),
             functions: BTreeSet::new(),
-            printers: Vec::new(),
             ignored: BTreeSet::new(),
             captures: Vec::new(),
             outline: Outline::default(),
@@ -243,7 +263,8 @@ impl<'t> Scanner<'t> {
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
             self.outline.job_ends.retain(|&end| end <= start);
-            self.outline.substituting.retain(|command| command.start < start);
+            self.outline.substituting.retain(|(command, _)| command.start < start);
+            self.unclaimed.retain(|&at| at < start);
             self.outline.is_partial = true;
         }
         (self.text, self.awaited, self.at) = (whole, awaited, end);
@@ -258,7 +279,9 @@ impl<'t> Scanner<'t> {
         loop {
             self.blanks();
             if self.sees("#") {
+                let start = self.at;
                 self.at += self.rest().iter().take_while(|&&byte| byte != b'\n').count();
+                self.outline.inert.push(start..self.at);
             }
             if !self.eat("\n") {
                 return Ok(());
@@ -270,7 +293,6 @@ impl<'t> Scanner<'t> {
     /// Commands, up to and with `closer`. A branch of a `case` leaves what ends it.
     fn list(&mut self, closer: &str) -> Scanned {
         let (mut is_condition, mut is_negated) = (matches!(closer, "fi" | "done"), false);
-        let (mut handles, mut may_be_skipped) = (Handles::default(), false);
         loop {
             self.gaps()?;
             let is_over = match closer {
@@ -285,49 +307,23 @@ impl<'t> Scanner<'t> {
                 self.blanks();
                 self.eat_keyword("-p");
             } else if ["then", "else", "do"].iter().any(|word| self.eat_keyword(word)) {
-                (is_condition, handles) = (false, Handles::default());
+                is_condition = false;
             } else if self.eat_keyword("elif") {
-                (is_condition, handles) = (true, Handles::default());
+                is_condition = true;
             } else if self.eat_keyword("!") {
                 is_negated = true;
             } else if !self.sees("&&") && !self.sees("&>") && self.eat("&") {
                 self.outline.job_ends.push(self.at);
-                handles.newest = None;
-            } else if self.eat("||") || self.eat("&&") {
-                may_be_skipped = true;
-            } else if !self.eat(";") {
+            } else if !(self.eat("||") || self.eat("&&") || self.eat(";")) {
                 let start = self.at;
                 self.nested(Self::pipeline)?;
-                let pipeline = self.text.get(start..self.at).unwrap_or_default();
-                let killed = handles.follow(pipeline, self.rest(), may_be_skipped);
-                may_be_skipped = is_function_head(pipeline);
-                self.outline.servers.extend(killed);
-                handles.newest = self.follow_newest(handles.newest, start);
                 let is_tested = std::mem::take(&mut is_negated) || is_condition || self.sees("||") || self.sees("&&");
                 let is_function = self.text[..start].trim_ascii_end().ends_with(b"()");
                 if is_tested && !is_function {
                     self.note_test(start);
-                } else if only_checks(&self.text[start..self.at]) {
-                    self.last_effect = self.last_effect.max(Some(start));
                 }
             }
         }
-    }
-
-    /// Gives the start of the `<(...)` that `$!` stands for after the pipeline at `from`, from the one before it.
-    fn follow_newest(&self, newest: Option<usize>, from: usize) -> Option<usize> {
-        let text = self.text.get(from..self.at)?;
-        if self.outline.job_ends.last().is_some_and(|&end| end > from) {
-            return None;
-        } else if has(text, "<(") + has(text, ">(") > 0 {
-            let Range { start, end } = *self.outline.substitutions.last()?;
-            let before = self.text.get(from..start)?.strip_suffix(b"<(")?;
-            let may_be_in_subshell = before.iter().chain(self.text.get(end..self.at)?).any(|it| b"|(`".contains(it));
-            return (!may_be_in_subshell).then_some(start);
-        }
-        let includes = self.outline.inclusions.last().is_some_and(|it| it.prefix.start >= from);
-        let is_function = |word| str::from_utf8(word).is_ok_and(|word| self.functions.contains(word));
-        newest.filter(|_| !includes && !text.split(ends_word).any(is_function))
     }
 
     /// A test never sees a substitution's failure, so that fails the script unless it says `|| true`. Bash then turns `-e` off
@@ -336,9 +332,11 @@ impl<'t> Scanner<'t> {
         let next = self.rest().strip_prefix(b"||").and_then(|rest| rest.trim_ascii_start().split(ends_word).next());
         let is_ignored = matches!(next, Some(b"true" | b":"));
         if is_ignored {
-            for stage in self.outline.stages.iter_mut().rev().take_while(|stage| stage.text.start >= from) {
-                stage.is_ignored = true;
-            }
+            self.last_ignored = from..self.at;
+        }
+        for stage in self.outline.stages.iter_mut().rev().take_while(|stage| stage.text.start >= from) {
+            stage.is_ignored |= is_ignored && !stage.is_tested;
+            stage.is_tested = true;
         }
         let own = self.outline.substitutions.iter().rev().map(|it| it.start).take_while(|&start| start >= from);
         for start in own {
@@ -356,17 +354,36 @@ impl<'t> Scanner<'t> {
         }
     }
 
-    /// A relay would change its `$!`.
-    fn note_work(&mut self, inside: Range<usize>) {
-        let body = self.text[inside.clone()].trim_ascii_end();
+    /// One that uses `$!` is left alone, since a relay would change that.
+    fn note_awaited(&mut self, inside: Range<usize>) {
+        let body = self.text[inside.clone()].trim_ascii();
         let is_exempt = body.ends_with(b"|| true") || body.ends_with(b"|| :") || has(body, "$!") > 0;
-        if self.text[inside.start - 2] == b'<' && self.last_effect >= Some(inside.start) && !is_exempt {
-            self.outline.working.insert(inside.start);
+        if self.text[inside.start - 2] == b'<' && !is_exempt {
+            let only_prints = self.printer_in(inside.clone()).is_some() || is_lone_input(body);
+            self.outline.awaited.insert(inside.start, only_prints);
         }
     }
 
+    /// The printer that the part which was just scanned is one call of.
+    fn printer_in(&self, part: Range<usize>) -> Option<&'static str> {
+        let (call, name) = self.last_printer.as_ref()?;
+        let around = [self.text.get(part.start..call.start)?, self.text.get(call.end..part.end)?];
+        around.iter().all(|text| text.trim_ascii().is_empty()).then_some(name)
+    }
+
+    /// Whether the stage that was just scanned is `{ ... || true; }`.
+    fn is_dispensable(&self, stage: Range<usize>) -> bool {
+        let words = |part: Range<usize>| {
+            Vec::from_iter(
+                self.text.get(part).unwrap_or(&b"?"[..]).iter().filter(|it| !b" \t\n;".contains(it)).copied(),
+            )
+        };
+        words(stage.start..self.last_ignored.start) == b"{"
+            && [&b"||true}"[..], b"||:}"].iter().any(|end| words(self.last_ignored.end..stage.end).starts_with(end))
+    }
+
     fn pipeline(&mut self) -> Scanned {
-        let (mut stages, mut drains) = (Vec::new(), false);
+        let (mut stages, mut drains, first_start) = (Vec::<Stage>::new(), false, self.at);
         loop {
             let (start, first) = (self.at, self.keyword());
             let is_compound = self.compound()?;
@@ -384,35 +401,46 @@ impl<'t> Scanner<'t> {
             let reads = |variable| !is_compound && has(&self.text[text.clone()], variable) > 0;
             let looks_at_shell = matches!(first, "jobs" | "trap")
                 || ["PIPESTATUS", "BASH_COMMAND", "$(jobs", "`jobs"].into_iter().any(reads);
-            let output = match self.last_effect >= Some(start) {
+            let output = match self.printer_in(text.clone()) {
                 _ if is_last => Output::Inherited,
-                true => Output::PartOfWork,
-                false => Output::OnlyWork,
+                Some(name) => Output::OnlyWork(name),
+                None if self.is_dispensable(text.clone()) => Output::Dispensable,
+                None => Output::PartOfWork,
             };
             // `$!` must stay the program's.
             let (may_wrap, is_time) = (!(looks_at_shell || is_last && self.sees_job_end()), first == "time");
-            let seen_to = self.outline.substituting.last().map_or(0, |inner| inner.end).max(start);
-            if may_wrap && !is_time && self.outline.substitutions.last().is_some_and(|it| it.start > seen_to) {
-                self.outline.substituting.push(text.clone());
+            // The list of a `for` is no command, so its substitutions are the loop's.
+            if first != "in" {
+                let own = self.unclaimed.split_off(self.unclaimed.partition_point(|&at| at < start));
+                if may_wrap && !is_time && !own.is_empty() {
+                    self.outline.substituting.push((text.clone(), own));
+                }
+            }
+            let may_wrap = may_wrap && !(is_last && self.has_lastpipe);
+            if let Some(writer) = stages.last_mut().filter(|_| drains && !may_wrap) {
+                writer.needs_relay = true;
             }
             if may_wrap && (drains || !is_last) {
-                let own = self.printers.iter().rev().take_while(|(at, _)| *at >= start).map(|(_, name)| *name);
-                let printers = Vec::from_iter(BTreeSet::from_iter(own)).join(" ");
+                let (is_job, is_ignored, is_tested, needs_relay) = Default::default();
                 stages.push(Stage {
                     text,
                     is_time,
                     joins_stderr,
-                    is_job: false,
-                    is_ignored: false,
+                    is_job,
+                    is_ignored,
+                    is_tested,
                     output,
-                    printers,
                     drains,
+                    needs_relay,
                 });
+            }
+            if is_last && start > first_start && self.sees_job_end() {
+                self.outline.job_pipeline.get_or_insert(first_start);
             }
             if is_last {
                 break;
             }
-            drains = may_wrap && output == Output::PartOfWork;
+            drains = may_wrap && !matches!(output, Output::OnlyWork(_));
             self.gaps()?;
         }
         let is_job = self.sees_job_end();
@@ -428,9 +456,15 @@ impl<'t> Scanner<'t> {
         let start = self.at;
         let first_keyword = self.prefix()?;
         let mut captures = self.captures.split_off(self.captures.partition_point(|it| it.start < start));
-        if self.sees("#") || self.rest().first().is_none_or(ends_word) {
+        self.outline
+            .hidden_captures
+            .extend(captures.iter().map(|it| it.start).filter(|at| self.computed.contains_key(at)));
+        // The last one gives an assignment its status, unless bash works a subscript out after it.
+        let has_subscript = captures.iter().any(|it| self.computed.get(&it.start) == Some(&b']'));
+        if !has_subscript && (self.sees("#") || self.rest().first().is_none_or(ends_word)) {
             captures.pop();
         }
+        self.unclaimed.extend(captures.iter().map(|it| it.start));
         self.outline.assignments.extend(captures.first().map(|_| start));
         self.outline.substitutions.extend(captures);
         // It is to be moved behind the words, and so behind the search for a file.
@@ -443,9 +477,8 @@ impl<'t> Scanner<'t> {
         }
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
-        match printer(words).filter(|name| !self.functions.contains(name)) {
-            Some(name) => self.printers.push((start, name)),
-            None => self.last_effect = self.last_effect.max(Some(start)),
+        if let Some(name) = printer(words).filter(|name| !self.functions.contains(name)) {
+            self.last_printer = Some((start..self.at, name));
         }
         if is_sender(words) && !self.text[arguments..].starts_with(b"(") {
             let is_program = name.contains('/') || !is_sender(name.as_bytes());
@@ -507,7 +540,7 @@ impl<'t> Scanner<'t> {
             if matches!(rest[descriptor..], [b'<' | b'>', next, ..] if next != b'(') {
                 self.at += descriptor;
                 self.redirection()?;
-            } else if name > 0 && matches!(rest[name..], [b'=', ..] | [b'+', b'=', ..]) {
+            } else if name > 0 && is_assignment(&rest[name..]) {
                 self.word()?;
             } else if self.eat_keyword("command") || self.eat_keyword("builtin") {
                 first_keyword.get_or_insert(start);
@@ -547,8 +580,7 @@ impl<'t> Scanner<'t> {
         self.word()
     }
 
-    /// A subshell, a substitution, or arithmetic.
-    fn parentheses(&mut self) -> Scanned {
+    fn sees_arithmetic(&self) -> bool {
         let mut open = 0;
         let inner_end = self.sees("((").then(|| {
             self.rest()[1..].iter().position(|&byte| {
@@ -556,7 +588,20 @@ impl<'t> Scanner<'t> {
                 open == 0
             })
         });
-        let is_arithmetic = inner_end.flatten().is_some_and(|end| self.rest().get(end + 2) == Some(&b')'));
+        inner_end.flatten().is_some_and(|end| self.rest().get(end + 2) == Some(&b')'))
+    }
+
+    /// Arithmetic or an assigned subscript, up to and with `closer`.
+    fn computation(&mut self, closer: u8) -> Scanned {
+        let known = self.captures.len();
+        self.enclosed(closer)?;
+        self.computed.extend(self.captures.iter().skip(known).map(|it| (it.start, closer)));
+        Ok(())
+    }
+
+    /// A subshell, a substitution, or arithmetic.
+    fn parentheses(&mut self) -> Scanned {
+        let is_arithmetic = self.sees_arithmetic();
         self.at += 1;
         if is_arithmetic { self.enclosed(b')') } else { self.list(")") }
     }
@@ -616,15 +661,12 @@ impl<'t> Scanner<'t> {
 
     fn redirection(&mut self) -> Scanned {
         const OPERATORS: [&str; 12] = ["<<<", "<<-", "<<", "&>>", "&>", ">>", ">|", ">&", "<&", "<>", "<", ">"];
-        let is_of_stderr = self.text[..self.at].ends_with(b" 2");
         let operator = OPERATORS.into_iter().find(|operator| self.eat(operator));
         self.blanks();
         let start = self.at;
         self.word()?;
         let word = &self.text[start..self.at];
         self.redirected.extend(word.starts_with(b"<(").then_some((start + 2, false)));
-        let is_to_file = matches!(operator, Some("&>>" | "&>" | ">>" | ">|" | "<>" | ">")) && word != b"/dev/null";
-        self.last_effect = self.last_effect.max((is_to_file && !is_of_stderr).then_some(start));
         if word.is_empty() {
             return Err(Stop::Unknown);
         } else if let Some("<<" | "<<-") = operator {
@@ -653,6 +695,8 @@ impl<'t> Scanner<'t> {
             let after = after.ok_or(Stop::Unended(last_line))?;
             if expands {
                 self.part(line_start, |body| body.expanded(None));
+            } else {
+                self.outline.inert.push(self.at..line_start);
             }
             self.at = after;
         }
@@ -668,7 +712,8 @@ impl<'t> Scanner<'t> {
                     let inside = self.at + 1;
                     self.substitution()?;
                     self.outline.substitutions.push(inside..self.at - 1);
-                    self.note_work(inside..self.at - 1);
+                    self.unclaimed.push(inside);
+                    self.note_awaited(inside..self.at - 1);
                 }
                 ([.., b'='], [b'(', ..]) => self.array()?,
                 ([.., b'?' | b'*' | b'+' | b'@' | b'!'], [b'(', ..]) => {
@@ -677,7 +722,7 @@ impl<'t> Scanner<'t> {
                 }
                 ([_, ..], [b'[', index @ ..]) if is_assigned_index(index) => {
                     self.at += 1;
-                    self.enclosed(b']')?;
+                    self.computation(b']')?;
                 }
                 (_, rest) if rest.first().is_none_or(ends_word) => return Ok(()),
                 _ => self.unit(false)?,
@@ -726,7 +771,7 @@ impl<'t> Scanner<'t> {
             [b'\\', _, ..] | [b'$', b'$', ..] => (2, |_| Ok(())),
             [b'$', b'(', ..] => (1, Self::capture),
             [b'$', b'{', ..] => (2, |it| it.enclosed(b'}')),
-            [b'$', b'[', ..] => (2, |it| it.enclosed(b']')),
+            [b'$', b'[', ..] => (2, |it| it.computation(b']')),
             [b'`', ..] => (1, Self::backquoted),
             [b'$', b'\'', ..] if !quoted => (2, |it| it.find(b'\'', true).map(|end| it.at = end + 1)),
             [b'\'', ..] if !quoted => (1, |it| it.find(b'\'', false).map(|end| it.at = end + 1)),
@@ -749,6 +794,10 @@ impl<'t> Scanner<'t> {
     /// What follows a `$` and starts with `(`.
     fn capture(&mut self) -> Scanned {
         let (inside, may_be_arithmetic) = (self.at + 1, self.sees("(("));
+        if self.sees_arithmetic() {
+            self.at += 1;
+            return self.computation(b')');
+        }
         self.substitution()?;
         self.captures.extend((!may_be_arithmetic).then_some(inside..self.at - 1));
         Ok(())
@@ -782,8 +831,17 @@ impl<'t> Scanner<'t> {
     }
 }
 
+/// Whether this follows the name in an assignment.
+fn is_assignment(text: &[u8]) -> bool {
+    text.starts_with(b"=") || text.starts_with(b"+=") || text.strip_prefix(b"[").is_some_and(is_assigned_index)
+}
+
 /// Whether this follows the `[` of an assignment such as `bits[1<<4]=on`.
 fn is_assigned_index(text: &[u8]) -> bool {
-    let end = text.iter().position(|byte| b"[]\n".contains(byte)).unwrap_or(text.len());
-    text[end..].starts_with(b"]=") || text[end..].starts_with(b"]+=")
+    let mut open = 1;
+    let end = text.iter().position(|&byte| {
+        open += i32::from(byte == b'[') - i32::from(byte == b']');
+        open == 0 || byte == b'\n'
+    });
+    end.is_some_and(|end| text[end..].starts_with(b"]=") || text[end..].starts_with(b"]+="))
 }
