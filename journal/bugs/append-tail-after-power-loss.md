@@ -1,8 +1,6 @@
 # append-tail-after-power-loss
 
-Status: open
-Part: 1
-Summary: On ext4, the visible file can end in zeros until `resume` (crates/storage/src/sinks/append.rs:278). Seen twice with `load/durability`.
+Status: limit
 
 - **Found by** a model.
 - **How it showed.** On ext4, the visible file can end in zeros until `resume` (crates/storage/src/sinks/append.rs:278). Seen
@@ -11,4 +9,5 @@ Summary: On ext4, the visible file can end in zeros until `resume` (crates/stora
   the file's new length before the bytes that were added to its last block.
 - **Tried.** Nothing was built. A sync with each write would only narrow the gap. Replacing the file at each commit would cut off
   readers that follow it, and copy all of it each time. The bytes are safe in the state folder meanwhile.
-- **Test.** None yet.
+- **Why it stays.** Any appender can meet this, as PostgreSQL does at the tail of its log. `resume` mends it, and `publish` gives whole versions.
+- **Test.** None.

@@ -1,8 +1,6 @@
 # minio-hides-xldir-names
 
-Status: open
-Part: 1
-Summary: On MinIO, files that `write_files` saves in a folder whose name ends in `__XLDIR__` never come back from `**`. Both runs exit with 0.
+Status: fixed
 
 - **Found by** a model, testing buckets.
 - **How it showed.** On MinIO, files that `write_files` saves in a folder whose name ends in `__XLDIR__` never come back from
@@ -10,4 +8,5 @@ Summary: On MinIO, files that `write_files` saves in a folder whose name ends in
 - **Promise.** S3-4.
 - **Likely cause.** MinIO marks its own folder objects with that ending. `check_key` (crates/storage/src/remote/unlisted.rs)
   doesn't refuse it.
-- **Test.** `checks/open-bugs/tests/minio-hides-xldir-names`, which is expected to fail.
+- **Fix.** A run lists what it wrote. See [the rule for stores](../rule-stores.md).
+- **Test.** `checks/cases/minio-hides-xldir-names`.

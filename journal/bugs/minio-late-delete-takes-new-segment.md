@@ -6,8 +6,6 @@ Status: fixed
 - **How it showed:** `retain` relies on If-Match when it removes, which MinIO ignores. A removal that timed out and arrives late
   takes the next file of that name, which the playlist names. Needs minio.
 - **Cause:** Only `If-Match` guarded a removal, and MinIO ignores that.
-- **Fix:** A removal that may yet arrive is recorded. When its name comes again, the root repeats it on the new object
-  before a playlist names that, and fails by name if it takes effect. For a root that died, see
-  `dead-roots-delete-takes-new-segment`.
+- **Fix:** A removal that may yet arrive is recorded. Its name is never used again. See [the rule for stores](../rule-stores.md).
 - **Test:** `checks/cases/minio-late-delete-takes-new-segment`.
-- **Cost:** Such a run can be resumed only after 30 minutes.
+- **Cost:** A run whose names come again then fails for good.

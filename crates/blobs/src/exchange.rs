@@ -9,7 +9,7 @@ use crate::listing::{Listing, Page};
 use crate::receipts::Receipts;
 use crate::{Hash, Store, damaged, store};
 use bytes::Bytes;
-use offshoot_graph::objects::{ObjectRange, ReadError};
+use offshoot_graph::objects::{Check, ObjectRange, ReadError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -81,6 +81,15 @@ pub trait Carrier: Send + Sync {
 
     /// Gives all of each range. It waits as [`Self::ask`] does.
     fn read(&self, ranges: Vec<ObjectRange>, is_wanted: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>>;
+
+    /// As [`Objects::check`](offshoot_graph::objects::Objects::check). It waits as [`Self::ask`] does.
+    fn check(
+        &self,
+        _whole: ObjectRange,
+        _is_wanted: &dyn Fn() -> bool,
+    ) -> Option<Result<Option<Box<dyn Check>>, ReadError>> {
+        Some(Ok(None))
+    }
 }
 
 /// On the root, gives the snapshot with an id, or says why it can't be had.

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use offshoot_blobs::{Carrier, Exchange, LIMIT_VARIABLE, Reply, Request, Store};
 use offshoot_commands::Runner;
 use offshoot_core::Peer;
-use offshoot_graph::objects::{ObjectRange, Objects, ReadError};
+use offshoot_graph::objects::{Check, ObjectRange, Objects, ReadError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -133,16 +133,31 @@ impl Carrier for Driver {
     }
 
     fn read(&self, ranges: Vec<ObjectRange>, is_wanted: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>> {
-        let (server, (sender, results)) = (self.blobs().server.get()?, mpsc::channel());
-        let (sources, mut task) = (server.sources.upgrade()?, tokio::task::JoinSet::new());
+        let sources = self.blobs().server.get()?.sources.upgrade()?;
         let reads = futures::stream::iter(ranges).map(move |range| sources.clone().read(range));
-        let all = reads.buffered(READS_AT_ONCE).try_collect();
-        task.spawn_on(futures::FutureExt::map(all, move |result| _ = sender.send(result)), &server.runtime);
-        loop {
-            match results.recv_timeout(LOOK_EVERY) {
-                Err(mpsc::RecvTimeoutError::Timeout) if !self.has_ended() && is_wanted() => {}
-                result => return result.ok(),
-            }
+        await_bucket(self, reads.buffered(READS_AT_ONCE).try_collect(), is_wanted)
+    }
+
+    fn check(
+        &self,
+        whole: ObjectRange,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Option<Result<Option<Box<dyn Check>>, ReadError>> {
+        await_bucket(self, self.blobs().server.get()?.sources.upgrade()?.check(whole), is_wanted)
+    }
+}
+
+fn await_bucket<T: Send + 'static>(
+    driver: &Driver,
+    work: impl Future<Output = T> + Send + 'static,
+    is_wanted: &dyn Fn() -> bool,
+) -> Option<T> {
+    let (mut task, (sender, results)) = (tokio::task::JoinSet::new(), mpsc::channel());
+    task.spawn_on(async move { _ = sender.send(work.await) }, &driver.blobs().server.get()?.runtime);
+    loop {
+        match results.recv_timeout(LOOK_EVERY) {
+            Err(mpsc::RecvTimeoutError::Timeout) if !driver.has_ended() && is_wanted() => {}
+            result => return result.ok(),
         }
     }
 }

@@ -41,9 +41,24 @@ pub enum ReadError {
 pub type BodyParser = Box<dyn FnMut(&mut Bytes) -> Result<Option<BodyPart>, String> + Send>;
 pub type ObjectRead = Pin<Box<dyn Future<Output = Result<Bytes, ReadError>> + Send>>;
 
+pub type CheckSought = Pin<Box<dyn Future<Output = Result<Option<Box<dyn Check>>, ReadError>> + Send>>;
+
+/// Compares all of an object, in order, with its store's checksum.
+pub trait Check: Send {
+    fn add(&mut self, data: &[u8]);
+
+    /// The error says why the bytes can't be used.
+    fn finish(self: Box<Self>) -> Result<(), String>;
+}
+
 pub trait Objects: Send + Sync {
     fn parser(&self) -> BodyParser;
 
     /// Gives all of the range, which isn't empty.
     fn read(self: Arc<Self>, range: ObjectRange) -> ObjectRead;
+
+    /// For a range that is read in parts. It gives none unless that is a whole object whose store has a checksum.
+    fn check(self: Arc<Self>, _range: ObjectRange) -> CheckSought {
+        Box::pin(std::future::ready(Ok(None)))
+    }
 }

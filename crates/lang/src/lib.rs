@@ -13,6 +13,7 @@ pub mod limits;
 mod load;
 mod logins;
 pub mod render;
+mod sources;
 mod syntax;
 mod units;
 
@@ -23,6 +24,7 @@ pub use emit::walk::expressions;
 pub use format::format_named;
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;
+pub use sources::source_starts;
 use std::io;
 pub use units::{parse_duration, parse_size};
 

@@ -4,13 +4,14 @@
 //! refusal whole, which shows the session token.
 
 use crate::limits::is_passing;
+use crate::signer::is_signed;
 use bytes::Bytes;
-use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method, Response, StatusCode};
 
 /// These may come with a status that otherwise means a lasting refusal, or with 200. Some are the token service's.
-const PASSING_CODES: [&str; 15] = [
+const PASSING_CODES: [&str; 16] = [
+    "BadDigest",
     "ConditionalRequestConflict",
     "IDPCommunicationError",
     "InternalError",
@@ -68,9 +69,8 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         (None, _) => NO_REASON.into(),
     };
     // A gateway that has lost its route answers 404 too. So may a source of keys, to which nothing signed is sent.
-    let is_signed = request.headers.get(AUTHORIZATION).is_some_and(|it| it.as_bytes().starts_with(b"AWS4"));
     let is_unproved = head.status == StatusCode::NOT_FOUND
-        && is_signed
+        && is_signed(request)
         && request.method != Method::HEAD
         && !code.is_some_and(|code| code.starts_with("NoSuch"));
     if is_passing(head.status) || is_unproved || code.is_some_and(|code| PASSING_CODES.contains(&code)) {

@@ -10,8 +10,7 @@ use futures::{Stream, stream};
 use http::header::SERVER;
 use http::{Method, Response, StatusCode};
 use object_store::RetryConfig;
-use object_store::aws::{AmazonS3, AwsAuthorizer};
-use object_store::client::HttpRequestBody;
+use object_store::aws::AmazonS3;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::BTreeMap;
@@ -25,7 +24,7 @@ const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 pub struct Bucket {
     pub name: String,
     pub client: AmazonS3,
-    pub settings: Settings,
+    pub settings: &'static Settings,
     signer: Signer,
     /// By what the first answer calls its server.
     server: OnceLock<Option<Server>>,
@@ -76,12 +75,14 @@ impl Bucket {
     }
 
     fn connect(name: &str) -> Result<Self, String> {
-        let settings = Settings::from_environment().map_err(|error| error.message)?;
+        let settings = Settings::get().map_err(|error| error.message)?;
         let signer = Signer::default();
         let builder = settings.builder.clone().with_bucket_name(name).with_http_connector(Connector(signer.clone()));
-        let builder = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        // `exchange` adds a checksum of its own, and signs that.
+        let builder =
+            builder.with_unsigned_payload(true).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         // Only a client gives the library's source of keys away.
-        let client = builder.clone().build().and_then(|client| match settings.has_profile {
+        let client = builder.clone().build().and_then(|client| match settings.has_keys_of_profile {
             true => Ok(client),
             false => builder.with_credentials(Source::Library(client.credentials().clone()).renewing()).build(),
         });
@@ -126,20 +127,7 @@ impl Bucket {
     where
         S: Stream<Item = io::Result<Bytes>> + Send + 'static,
     {
-        let pair = |(name, value): &(&str, &str)| format!("{name}={}", utf8_percent_encode(value, IN_QUERY));
-        let query = request.query.iter().map(pair).collect::<Vec<_>>().join("&");
-        let url = format!("{}/{}?{query}", self.settings.endpoint, self.path_of(request.key));
-        let builder = http::Request::builder().method(request.method).uri(url.trim_end_matches('?'));
-        let builder = request.headers.into_iter().fold(builder, |builder, (name, value)| builder.header(name, value));
-        let mut signed = builder.body(HttpRequestBody::empty()).map_err(|error| Error::other(error.to_string()))?;
-        let keys = self.client.credentials().get_credential().await?;
-        let signer = AwsAuthorizer::new(&keys, "s3", &self.settings.region).with_sign_payload(len == 0);
-        signer.try_authorize(&mut signed, None)?;
-
-        let answer =
-            exchange(&signed.into_parts().0, &self.signer, len, body, note_doubt).await.map_err(Error::other)?;
-        let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
-        self.server.get_or_init(|| Server::named(name, &self.settings.endpoint));
+        let answer = self.answer_with(request, len, body, note_doubt).await?;
         let kind = match answer.status() {
             status if status.is_success() => return Ok(answer),
             StatusCode::NOT_FOUND => ErrorKind::Missing,
@@ -149,6 +137,34 @@ impl Bucket {
         };
         let reason = String::from_utf8_lossy(answer.body());
         Err(Error { kind, message: format!("the server answers {}: {reason}", answer.status()) })
+    }
+
+    /// A lasting refusal is an answer too.
+    pub async fn answer(&self, request: Request<'_>) -> Result<Response<Bytes>> {
+        self.answer_with(request, 0, stream::empty, || {}).await
+    }
+
+    async fn answer_with<S>(
+        &self,
+        request: Request<'_>,
+        len: u64,
+        body: impl Fn() -> S,
+        note_doubt: impl Fn(),
+    ) -> Result<Response<Bytes>>
+    where
+        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
+    {
+        let pair = |(name, value): &(&str, &str)| format!("{name}={}", utf8_percent_encode(value, IN_QUERY));
+        let query = request.query.iter().map(pair).collect::<Vec<_>>().join("&");
+        let url = format!("{}/{}?{query}", self.settings.endpoint, self.path_of(request.key));
+        let builder = http::Request::builder().method(request.method).uri(url.trim_end_matches('?'));
+        let builder = request.headers.into_iter().fold(builder, |builder, (name, value)| builder.header(name, value));
+        let (request, ()) = builder.body(()).map_err(|error| Error::other(error.to_string()))?.into_parts();
+        let signed = self.signer.sign(&request, len > 0).await?;
+        let answer = exchange(signed, &self.signer, len, body, note_doubt).await.map_err(Error::other)?;
+        let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
+        self.server.get_or_init(|| Server::named(name, &self.settings.endpoint));
+        Ok(answer)
     }
 }
 

@@ -2,19 +2,26 @@
 //!
 //! Every request here may be repeated after it has arrived. Whoever makes a conditional put or completes an upload
 //! looks at the object if that is refused.
+//!
+//! Every body goes with its MD5, the one checksum that all stores verify. An answer that is a whole object is compared
+//! with the store's checksum.
 
 use crate::answers::{Trouble, expected_document, judge};
+use crate::checksum::{CHECKSUM_MODE, Checksum, etag_mismatch};
 use crate::error::explain;
 use crate::limits::{self, CHECK_PERIOD, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
-use crate::settings::ca_bundle;
-use crate::signer::Signer;
+use crate::settings::Settings;
+use crate::signer::{Signer, is_signed};
 use backon::Retryable;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE};
 use http::request::Parts;
-use http::{Method, Response};
+use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::BodyExt;
+use md5::{Digest, Md5};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -33,6 +40,9 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 /// The last of a body drains from the socket unseen. It is taken to go at least this fast.
 const SOCKET_BYTES_MAX: u64 = 4 << 20;
 const BYTES_A_SECOND_MIN: u64 = 256 << 10;
+/// A larger body is hashed on a thread of its own, beside the others.
+const HASHED_IN_PLACE_BYTES_MAX: u64 = 256 << 10;
+const CONTENT_MD5: &str = "content-md5";
 
 static REPEATED_BEGINS: AtomicU32 = AtomicU32::new(0);
 
@@ -44,7 +54,7 @@ pub fn repeated_begins() -> u32 {
 /// `body` gives `len` bytes, anew for each try. A lasting refusal is an answer, whose body is its reason.
 /// `note_doubt` is called after each failed try that may yet take effect.
 pub async fn exchange<S>(
-    request: &Parts,
+    mut request: Parts,
     signer: &Signer,
     len: u64,
     body: impl Fn() -> S,
@@ -53,8 +63,12 @@ pub async fn exchange<S>(
 where
     S: Stream<Item = io::Result<Bytes>> + Send + 'static,
 {
+    if is_signed(&request) && len > 0 {
+        request.headers.insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| error.to_string())?);
+    }
+    let request = &request;
     let (silences, note_doubt) = (AtomicU32::new(0), &note_doubt);
-    let (began, is_repeat) = (Instant::now(), AtomicBool::new(false));
+    let is_repeat = AtomicBool::new(false);
     let once = || {
         let (body, is_repeat) = (body(), is_repeat.swap(true, Relaxed));
         let silence = FIRST_SILENCE_MAX * (1 << silences.load(Relaxed));
@@ -62,8 +76,9 @@ where
             if is_repeat && expected_document(request) == Some("InitiateMultipartUploadResult") {
                 REPEATED_BEGINS.fetch_add(1, Relaxed);
             }
-            let renewed = if is_repeat { signer.renew(request, began.elapsed()).await } else { None };
-            let outcome = try_once(renewed.as_ref().unwrap_or(request), len, body, silence).await;
+            let signed = if is_signed(request) { signer.sign(request, len > 0).await } else { Ok(request.clone()) };
+            let signed = signed.map_err(|error| Trouble::Lasting(explain(&error)))?;
+            let outcome = try_once(&signed, len, body, silence).await;
             if let Err(Trouble::Passing(_) | Trouble::Silence) = outcome {
                 note_doubt();
             }
@@ -81,6 +96,18 @@ where
         Trouble::Passing(why) | Trouble::Declined(why) | Trouble::Lasting(why) => why,
         Trouble::Silence => "the server doesn't answer".into(),
     })
+}
+
+async fn content_md5(
+    len: u64,
+    body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> io::Result<HeaderValue> {
+    let hashing = body.try_fold(Md5::new(), async |hasher, data| Ok(hasher.chain_update(data)));
+    let hasher = match len {
+        ..=HASHED_IN_PLACE_BYTES_MAX => hashing.await?,
+        _ => tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(hashing)).await??,
+    };
+    Ok(BASE64_STANDARD.encode(hasher.finalize()).try_into().expect("it is ASCII"))
 }
 
 async fn try_once(
@@ -110,7 +137,27 @@ async fn try_once(
             return Err(Trouble::Lasting(format!("the answer is over {} MiB", DOCUMENT_BYTES_MAX >> 20)));
         }
     }
-    judge(request, Response::from(answer).map(|_| content.into()))
+    let answer = judge(request, Response::from(answer).map(|_| content.into()))?;
+    if answer.status().is_success() && Settings::get().is_ok_and(|settings| settings.compares_checksums) {
+        compare_checksums(request, &answer)?;
+    }
+    Ok(answer)
+}
+
+fn compare_checksums(request: &Parts, answer: &Response<Bytes>) -> Result<(), Trouble> {
+    let (headers, content) = (answer.headers(), answer.body());
+    if let (&Method::PUT, Some(sent)) = (&request.method, request.headers.get(CONTENT_MD5))
+        && Checksum::in_etag(headers).is_some_and(|stored| stored.contradicts(sent.as_bytes()))
+    {
+        return Err(Trouble::Lasting(etag_mismatch("what the store has got")));
+    }
+    let whole = format!("bytes 0-{}/{}", content.len().saturating_sub(1), content.len());
+    let is_whole = headers.get(CONTENT_RANGE).map_or(answer.status() == StatusCode::OK, |range| *range == whole);
+    let is_object = request.method == Method::GET && request.headers.contains_key(CHECKSUM_MODE.0);
+    let Some(checksum) = Checksum::of(headers).filter(|_| is_object && is_whole) else { return Ok(()) };
+    let mut comparison = checksum.compare();
+    comparison.add(content);
+    comparison.finish().map_err(Trouble::Passing)
 }
 
 /// When a request last moved.
@@ -144,7 +191,9 @@ impl Progress {
 
 fn client() -> Result<&'static reqwest::Client, Trouble> {
     static CLIENT: LazyLock<Result<reqwest::Client, String>> = LazyLock::new(|| {
-        let tls = offshoot_trust::client_config_adding(ca_bundle()).map_err(|error| error.to_string())?;
+        let tls =
+            offshoot_trust::client_config_adding(Settings::get().map_err(|error| error.message)?.ca_bundle.clone())
+                .map_err(|error| error.to_string())?;
         let builder = reqwest::Client::builder().user_agent("offshoot").redirect(reqwest::redirect::Policy::none());
         // Over HTTP/2 all transfers would share one connection.
         let builder = builder.http1_only().tls_backend_preconfigured(tls);
@@ -166,10 +215,13 @@ impl HttpConnector for Connector {
 #[async_trait::async_trait]
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (request, body) = request.into_parts();
+        let (mut request, body) = request.into_parts();
+        if is_signed(&request) && request.method == Method::GET && request.uri.query().is_none() {
+            request.headers.insert(CHECKSUM_MODE.0, HeaderValue::from_static(CHECKSUM_MODE.1));
+        }
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);
         let in_pieces = || whole().map_ok(pieces).try_flatten();
-        let answer = exchange(&request, &self.0, body.content_length() as u64, in_pieces, || {}).await;
+        let answer = exchange(request, &self.0, body.content_length() as u64, in_pieces, || {}).await;
         let answer = answer.map_err(|why| HttpError::new_boxed(HttpErrorKind::Unknown, why.into()))?;
         Ok(answer.map(Into::into))
     }

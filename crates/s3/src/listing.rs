@@ -1,7 +1,7 @@
 //! What is in a folder, a page at a time. Not every server lists in the order of bytes.
 
-use crate::error::Result;
-use crate::object::{Head, Object};
+use crate::error::{Error, Result};
+use crate::object::{Head, Object, real_etag};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
@@ -67,8 +67,12 @@ impl Object {
         let page = self.bucket.client.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await;
         let page = page.map_err(|error| self.cant("list", error))?;
         let objects = page.result.objects.into_iter().map(|it| {
-            let head =
-                Head { etag: it.e_tag, len: it.size, modified_s: it.last_modified.timestamp(), ..Head::default() };
+            let head = Head {
+                etag: real_etag(it.e_tag),
+                len: it.size,
+                modified_s: it.last_modified.timestamp(),
+                ..Head::default()
+            };
             (it.location.into(), head)
         });
         Ok((objects.collect(), page.page_token.is_some_and(|token| !token.trim().is_empty())))
@@ -79,26 +83,52 @@ impl Object {
         // SeaweedFS enters such a folder only if the listing starts inside it.
         let offset = (self.has_name_that_seaweed_hides() && start.is_empty()).then(|| format!("{prefix} "));
         let first = PaginatedListOptions { delimiter: delimiter.map(Into::into), offset, ..Default::default() };
-        let pages = stream::try_unfold((Some(first), Vec::new()), move |(options, held)| {
-            let (folder, prefix) = (folder.clone(), prefix.clone());
-            async move {
-                let Some(options) = options else { return Result::<_>::Ok(None) };
-                let prefix = Some(&*prefix).filter(|prefix| !prefix.is_empty());
-                let page = folder.bucket.client.list_paginated(prefix, options.clone()).await;
-                let page = page.map_err(|error| folder.cant("list", error))?;
-                let at = |key| Object { bucket: folder.bucket.clone(), key };
-                let objects = page.result.objects.into_iter();
-                let objects =
-                    objects.map(|it| Listed::Object { object: at(it.location), etag: it.e_tag, len: it.size });
-                let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
-                let token = page.page_token.filter(|token| !token.trim().is_empty());
-                let next = token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
-                let mut entries: Vec<_> = objects.chain(folders).chain(held).collect();
-                let held = if delimiter.is_some() { sort_level(&mut entries, next.is_some()) } else { Vec::new() };
-                Ok(Some((stream::iter(entries).map(Result::<_>::Ok), (next, held))))
-            }
-        });
+        let pages =
+            stream::try_unfold((Some(first), Vec::new(), Tokens::default()), move |(options, held, mut tokens)| {
+                let (folder, prefix) = (folder.clone(), prefix.clone());
+                async move {
+                    let Some(options) = options else { return Result::<_>::Ok(None) };
+                    let prefix = Some(&*prefix).filter(|prefix| !prefix.is_empty());
+                    let page = folder.bucket.client.list_paginated(prefix, options.clone()).await;
+                    let page = page.map_err(|error| folder.cant("list", error))?;
+                    let at = |key| Object { bucket: folder.bucket.clone(), key };
+                    let objects = page.result.objects.into_iter();
+                    let objects = objects.map(|it| Listed::Object {
+                        object: at(it.location),
+                        etag: real_etag(it.e_tag),
+                        len: it.size,
+                    });
+                    let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
+                    let token = page.page_token.filter(|token| !token.trim().is_empty());
+                    if token.as_ref().is_some_and(|token| tokens.comes_again(token)) {
+                        return Err(folder.cant("list", Error::other("the server's pages go round in a circle")));
+                    }
+                    let next = token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
+                    let mut entries: Vec<_> = objects.chain(folders).chain(held).collect();
+                    let held = if delimiter.is_some() { sort_level(&mut entries, next.is_some()) } else { Vec::new() };
+                    Ok(Some((stream::iter(entries).map(Result::<_>::Ok), (next, held, tokens))))
+                }
+            });
         pages.try_flatten().fuse().boxed()
+    }
+}
+
+/// Finds a circle of any length among the tokens of a listing, by Brent's method.
+#[derive(Default)]
+struct Tokens {
+    count: u64,
+    /// The last whose number was a power of two.
+    kept: String,
+}
+
+impl Tokens {
+    fn comes_again(&mut self, token: &str) -> bool {
+        let is_repeat = token == self.kept;
+        self.count += 1;
+        if self.count.is_power_of_two() {
+            token.clone_into(&mut self.kept);
+        }
+        is_repeat
     }
 }
 

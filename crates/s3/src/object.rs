@@ -2,12 +2,13 @@
 
 use crate::answers::NO_REASON;
 use crate::bucket::{Bucket, Request, Server};
+use crate::checksum::{CHECKSUM_MODE, Checksum};
 use crate::error::{Error, ErrorKind, Result, unless};
 use crate::limits::REQUESTS_MAX;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::Method;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, ETAG};
 use object_store::path::Path;
 use object_store::{Attribute, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use offshoot_graph::{Location, ObjectUrl};
@@ -139,6 +140,22 @@ impl Object {
         }
     }
 
+    /// What the store has for the version with this ETag, if that is `len` bytes long. What is read in one request needs
+    /// no such call. A refusal is left for the reads to meet.
+    pub async fn checksum(&self, etag: Option<&str>, len: u64) -> Result<Option<Checksum>> {
+        if !self.bucket.settings.compares_checksums {
+            return Ok(None);
+        }
+        let headers = vec![(CHECKSUM_MODE.0.into(), CHECKSUM_MODE.1.into())];
+        let asked = self.bucket.answer(Request { method: Method::HEAD, key: self.key(), headers, query: &[] }).await;
+        let answer = asked.map_err(|error| self.cant("read", error))?;
+        let text = |name| answer.headers().get(name)?.to_str().ok();
+        let found = Head { etag: real_etag(text(ETAG).map(Into::into)), ..Head::default() };
+        let is_same =
+            answer.status().is_success() && found.has_etag(etag) && text(CONTENT_LENGTH) == Some(&len.to_string());
+        Ok(Checksum::of(answer.headers()).filter(|_| is_same))
+    }
+
     /// All of it, in memory. `None` if there is no such object.
     pub async fn read(&self) -> Result<Option<Bytes>> {
         Ok(unless(ErrorKind::Missing, self.read_with(GetOptions::default()).await)?.map(|(_, content)| content))
@@ -247,6 +264,15 @@ impl Object {
     }
 }
 
+pub fn is_empty_etag(etag: &str) -> bool {
+    etag.trim_start_matches("W/").trim_matches(['"', ' ']).is_empty()
+}
+
+/// An empty ETag is no ETag.
+pub(crate) fn real_etag(etag: Option<String>) -> Option<String> {
+    etag.filter(|etag| !is_empty_etag(etag))
+}
+
 impl Head {
     /// In doubt, it has. Servers quote an ETag in some answers and not in others.
     pub fn has_etag(&self, etag: Option<&str>) -> bool {
@@ -262,7 +288,7 @@ impl Head {
         let is_folder =
             answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| kind.starts_with(FOLDER_TYPE));
         let (etag, len, modified_s) =
-            (answer.meta.e_tag.clone(), answer.meta.size, answer.meta.last_modified.timestamp());
+            (real_etag(answer.meta.e_tag.clone()), answer.meta.size, answer.meta.last_modified.timestamp());
         Self { etag, len, modified_s, is_versioned, is_folder, metadata: metadata.collect() }
     }
 }

@@ -4,13 +4,13 @@ use crate::answers::{COPY_SOURCE, element};
 use crate::bucket::Request;
 use crate::error::{Error, ErrorKind, Result};
 use crate::limits::{FIRST_SILENCE_MAX, REQUESTS_MAX, SILENCES_MAX, is_ending};
-use crate::object::{Head, Metadata, Object};
+use crate::object::{Head, Metadata, Object, real_etag};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::Method;
 use http::header::{ETAG, SERVER};
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{Attribute, Attributes, ObjectStoreExt};
+use object_store::{Attribute, Attributes};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -139,7 +139,10 @@ impl Object {
     }
 
     async fn copy_whole(&self, copy: &Self) -> Result<()> {
-        self.bucket.client.copy(&self.key, &copy.key).await.map_err(|error| self.cant("copy", error))
+        let encryption = copy.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone()));
+        let headers = encryption.chain([(COPY_SOURCE.into(), self.bucket.path_of(self.key()))]).collect();
+        let copied = copy.bucket.send(Request { method: Method::PUT, key: copy.key(), query: &[], headers }).await;
+        copied.map(drop).map_err(|error| self.cant("copy", error))
     }
 
     async fn copy_in_parts(&self, copy: &Self, head: &Head) -> Result<()> {
@@ -179,7 +182,7 @@ impl Upload {
         etag.map_err(|error| self.object.cant("write", error))
     }
 
-    /// The same for a range of an object in this bucket, which the store copies. With an `etag`, it must have that one.
+    /// The same for a range of an object, which the store copies. With an `etag`, it must have that one.
     pub async fn copy_part(
         &self,
         index: usize,
@@ -191,7 +194,8 @@ impl Upload {
         let source = [(COPY_SOURCE.into(), from.bucket.path_of(from.key())), range];
         let headers = source.into_iter().chain(etag.map(|etag| (format!("{COPY_SOURCE}-if-match"), etag))).collect();
         let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &self.id)];
-        let answer = from.bucket.send(Request { method: Method::PUT, key: self.object.key(), query, headers }).await;
+        let answer =
+            self.object.bucket.send(Request { method: Method::PUT, key: self.object.key(), query, headers }).await;
         let etag = answer.and_then(|answer| {
             let text = String::from_utf8_lossy(answer.body());
             let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
@@ -248,7 +252,7 @@ impl Upload {
     async fn complete_with(&self, etags: &[String]) -> Result<Option<String>> {
         let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
         let completed = self.object.bucket.client.complete_multipart(&self.object.key, &self.id, parts).await;
-        completed.map(|object| object.e_tag).map_err(|error| self.object.cant("write", error))
+        completed.map(|object| real_etag(object.e_tag)).map_err(|error| self.object.cant("write", error))
     }
 
     /// Follows a completion that didn't find the upload. An earlier try may have taken it, and still be at work, so this

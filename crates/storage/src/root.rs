@@ -7,7 +7,7 @@ use crate::footprint::Footprint;
 use crate::journal::{Entry, Header, Journal};
 use crate::misses::Misses;
 use crate::own_folder::{Backup, moved};
-use crate::remote::Leftovers;
+use crate::remote::{Leftovers, RollCall};
 use crate::seal::Seal;
 use crate::sinks::{ClosedFolders, Printer, Route, SinkState, Sinks, check_replaceable, nearest_folder};
 use crate::sources::{Identities, Intake, Relinked};
@@ -67,6 +67,9 @@ pub struct Root {
     /// New folders, which the next commit makes durable.
     pub unsynced: Mutex<Syncs>,
     pub leftovers: Leftovers,
+    pub roll_call: RollCall,
+    /// How the paths of the program's sources start, as far as that is known.
+    pub source_starts: OnceLock<Vec<Vec<u8>>>,
     /// `None` also once the state is known to be a copy.
     pub seal: Arc<Mutex<Option<Seal>>>,
     /// By their places.
@@ -116,6 +119,8 @@ impl Root {
             folder,
             unsynced: Mutex::default(),
             leftovers: Leftovers::default(),
+            roll_call: RollCall::default(),
+            source_starts: OnceLock::new(),
             seal: Arc::default(),
             secrets: OnceLock::new(),
             sightings: Default::default(),

@@ -269,6 +269,7 @@ impl Store {
         let root = self.root()?;
         footprint::check_replaced_are_unread(root)?;
         crate::rivals::await_renames(root)?;
+        remote::check_listed(root)?;
         footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))
     }
 

@@ -95,7 +95,10 @@ fn read_objects(asker: Asker, places: &[ObjectRange]) -> io::Result<impl Iterato
         places.chunk_by(|one, next| (&one.url, &one.etag, one.range.end) == (&next.url, &next.etag, next.range.start));
     let joined = runs.clone().map(|run| run[0].part(0..run.iter().map(ObjectRange::size).sum())).collect();
     let read = asker.exchange.carrier.read(joined, asker.is_wanted).ok_or(io::ErrorKind::TimedOut)?;
-    let refusal = |(ReadError::Changed(why) | ReadError::Failed(why))| io::Error::new(io::ErrorKind::Interrupted, why);
     let wholes = runs.zip(read.map_err(refusal)?);
     Ok(wholes.flat_map(|(run, mut whole)| run.iter().map(move |place| whole.split_to(place.size() as usize))))
+}
+
+pub fn refusal((ReadError::Changed(why) | ReadError::Failed(why)): ReadError) -> io::Error {
+    io::Error::new(io::ErrorKind::Interrupted, why)
 }

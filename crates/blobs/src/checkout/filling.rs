@@ -37,7 +37,10 @@ struct Planner<'a> {
     pages: &'a Pages<'a>,
     next_page: usize,
     first_hash: Hash,
+    first_number: u64,
     wanted: VecDeque<Wanted>,
+    /// The numbers of the first entries of the objects that are wanted in several chunks.
+    cut_objects: Vec<u64>,
     note: Note,
 }
 
@@ -46,8 +49,17 @@ impl Tree {
     pub fn fill(&mut self, pages: &Pages, follower: &Follower, offer: &Offer) -> io::Result<bool> {
         let mut has_written = false;
         let (files, note) = (&self.folder.join(FILES), self.note.clone());
-        let mut planner =
-            Planner { tree: self, files, pages, next_page: 0, first_hash: [0; 32], wanted: VecDeque::new(), note };
+        let mut planner = Planner {
+            tree: self,
+            files,
+            pages,
+            next_page: 0,
+            first_hash: [0; 32],
+            first_number: 0,
+            wanted: VecDeque::new(),
+            cut_objects: Vec::new(),
+            note,
+        };
         let batches = std::iter::from_fn(|| planner.next_batch().transpose());
         parallel::in_order(
             follower.window(),
@@ -60,7 +72,9 @@ impl Tree {
             },
         )?;
         offer.set_filled(0..u64::MAX);
-        self.note = planner.note;
+        let Planner { note, cut_objects, .. } = planner;
+        self.note = note;
+        self.compare_objects(&cut_objects, files, follower.asker)?;
         if self.note.has_hard_links {
             self.for_each(|entry| {
                 let Kind::HardLink(first) = &entry.kind else { return Ok(()) };
@@ -155,11 +169,15 @@ impl Planner<'_> {
             self.note.bytes +=
                 entry.chunk().map_or(0, |it| u64::from(it.len)).next_multiple_of(NAME_BYTES).max(NAME_BYTES);
             if let Kind::File { first, .. } = entry.kind {
-                self.first_hash = first.hash;
+                (self.first_hash, self.first_number) = (first.hash, number);
             }
             if *stamp == Stamp::MISSING {
                 *stamp = Stamp::UNFINISHED;
                 self.begin(&entry).map_err(entry.blame())?;
+                let is_cut = entry.etag.is_some() && entry.chunk().is_some() && !entry.is_whole_file();
+                if is_cut && self.cut_objects.last() != Some(&self.first_number) {
+                    self.cut_objects.push(self.first_number);
+                }
                 // It would hold the paths of its whole page.
                 let entry = Entry { path: Bytes::copy_from_slice(&entry.path), ..entry };
                 self.wanted.extend(entry.chunk().is_some().then_some(Wanted {

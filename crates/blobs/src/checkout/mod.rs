@@ -1,5 +1,6 @@
 //! A snapshot on an engine's disk, from the taking of an earlier tree to its own return to the store.
 
+mod comparing;
 mod fetching;
 mod filling;
 mod revision;

@@ -79,6 +79,7 @@ impl Live {
         let marked = offshoot_filetree::mark_own(&scratch.folder).and_then(|()| offshoot_filetree::mark_own(&folder));
         marked.map_err(cannot(&format!("make `{}`", scratch.folder.display())))?;
         root.store.set_secrets(launch.secrets.clone());
+        root.store.set_source_starts(offshoot_lang::source_starts(&program, &arguments));
         root.store.check_commits_out_in(folder.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
         if has_command_with(&program, &[CommandOption::Once, CommandOption::Live])

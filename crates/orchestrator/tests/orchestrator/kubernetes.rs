@@ -183,6 +183,19 @@ async fn the_orchestrator_may_run_under_the_restricted_standard() {
     assert_eq!(nodes.call(Method::POST, "api/v1/namespaces/strict/pods", pod).await["status"]["phase"], "Pending");
 }
 
+#[tokio::test]
+#[ignore = "needs etcd and kube-apiserver on the PATH"]
+async fn a_misspelt_field_of_the_template_is_refused_by_its_name() {
+    let (stage, cluster) = (Stage::new(), Cluster::start().await);
+    let template = stage.0.path().join("pod.json");
+    std::fs::write(&template, json!({"spec": {"nodeselector": {"pool": "builds"}}}).to_string()).unwrap();
+    let line = format!("--backend kubernetes --image any --kube-url {} --kube-account", cluster.admin.url);
+    let orchestrator =
+        Orchestrator::start(words(&line, &[&cluster.account(), "--pod-template".as_ref(), &template])).await;
+    let mut nodes = Nodes { cluster, run: orchestrator.run(), _orchestrator: orchestrator };
+    assert_refused(nodes.second_answer(1, Needs::default()).await, "spec.nodeselector", true);
+}
+
 impl Nodes {
     /// Starts the only engine, and gives its container's resources.
     async fn resources(&mut self, engine: EngineId, needs: Needs) -> Value {

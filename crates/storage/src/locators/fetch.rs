@@ -11,7 +11,7 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::{FileLayout, Piece};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -62,7 +62,7 @@ fn open(store: &Arc<Store>, locator: &Locator, buffer_bytes_max: usize) -> Resul
     match locator {
         Locator::Object { url, etag, range } => {
             let object = reach::object(store, url)?;
-            let mut download = Download::new(object, etag.clone(), range.end, buffer_bytes_max);
+            let mut download = Download::new(Some(store.clone()), object, etag.clone(), range.end, buffer_bytes_max);
             download.is_piece = true;
             download.begin_at(range.start)?;
             Ok(Opened::Object(download.into()))
@@ -114,7 +114,11 @@ impl Fetch {
         let data = match &mut opened {
             Opened::Object(download) => {
                 let data = download.read(range.start, room);
-                data.map_err(|fault| reach::give_up(&self.store, &download.object, fault))?
+                data.map_err(|fault| match fault {
+                    // It is damaged, and the root would carry on after the damage.
+                    Fault::Trouble(_) => fault,
+                    _ => reach::give_up(&self.store, &download.object, fault),
+                })?
             }
             Opened::File(file, layout) => file.read_body(layout, range.start, room)?,
         };

@@ -5,8 +5,8 @@ use crate::Error;
 use crate::remote::reach;
 use crate::sources::changed;
 use crate::store::Store;
-use offshoot_graph::objects::{BodyParser, BodyPart, ObjectRange, ObjectRead, Objects, ReadError};
-use offshoot_s3::Task;
+use offshoot_graph::objects::{BodyParser, BodyPart, Check, CheckSought, ObjectRange, ObjectRead, Objects, ReadError};
+use offshoot_s3::{Comparison, Task};
 use offshoot_treatment::Fault;
 use std::sync::Arc;
 
@@ -30,6 +30,26 @@ impl Objects for Store {
                 Err(fault) => Err(ReadError::Failed(message(fault))),
             }
         })
+    }
+
+    fn check(self: Arc<Self>, range: ObjectRange) -> CheckSought {
+        Box::pin(async move {
+            let checksum = async { Task::spawn(reach::checksum(self, range))?.await }.await;
+            let checksum = checksum.map_err(|fault| ReadError::Failed(message(fault)))?;
+            Ok(checksum.map(|checksum| Box::new(Comparing(checksum.compare())) as Box<dyn Check>))
+        })
+    }
+}
+
+struct Comparing(Comparison);
+
+impl Check for Comparing {
+    fn add(&mut self, data: &[u8]) {
+        self.0.add(data);
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), String> {
+        self.0.finish()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::batch::{self, Staged};
 use super::metadata::{has_numbered_stamp, run_of, stamp_of};
-use super::{Fact, keeping, offers, unlisted, wait};
+use super::{Fact, keeping, offers, roll_call, stragglers, unlisted, wait};
 use crate::encoding::key_of;
 use crate::error::{Result, diverged, fail};
 use crate::footprint::{Paths, replaced};
@@ -161,6 +161,10 @@ impl Publisher for Completion {
             keeping::check_unread(root, &name)?;
             keeping::claim(root, &name, |claims, path| claims.write(path, owner(to, staged)))?;
             root.misses.check_write(Path::new(&name), to.id)?;
+            stragglers::check_name(root, &object)?;
+            if object.key() != self.target.key() {
+                roll_call::note_tree(root, &self.target)?;
+            }
             self.prepare_upload(root, to, staged, upload).await?;
             unlisted::check_key(root, &object, false).await
         };

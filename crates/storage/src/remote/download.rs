@@ -1,17 +1,20 @@
 //! `read` on object storage. Every request names the ETag that the first one saw.
+//!
+//! An object that is read from its start to its end is compared with the store's checksum before its last range is given.
 
 use super::registrar::{Question, ask};
 use super::{reach, wait};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Result, fail};
 use crate::locators::{Locator, extra_argument};
+use crate::root::Root;
 use crate::sources::{READ_BYTES_MAX, changed, first_offset};
 use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
 use offshoot_graph::objects::ObjectRange;
-use offshoot_s3::{ErrorKind, Head, Metadata, Object, Task};
-use offshoot_treatment::{Input, Memory, Output, Start, Treatment, Want};
+use offshoot_s3::{Checksum, Comparison, ErrorKind, Head, Metadata, Object, Task};
+use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +25,8 @@ const RANGES_AHEAD: usize = 4;
 const FIRST_RANGE_BYTES: u64 = 128 << 10;
 
 pub struct Download {
+    /// Told of damage, if the bytes go to a stream.
+    store: Option<Arc<Store>>,
     pub object: Object,
     etag: Option<String>,
     pub len: u64,
@@ -34,14 +39,24 @@ pub struct Download {
     asked: Range<u64>,
     held: Bytes,
     ahead: VecDeque<Task<Result<(Metadata, Bytes)>>>,
+    /// The client itself compares what comes in one request.
+    checksum: Option<Task<offshoot_s3::Result<Option<Checksum>>>>,
+    comparison: Option<Comparison>,
 }
 
 impl Download {
     /// It takes at most half of `buffer_bytes_max`.
-    pub fn new(object: Object, etag: Option<String>, len: u64, buffer_bytes_max: usize) -> Self {
+    pub fn new(
+        store: Option<Arc<Store>>,
+        object: Object,
+        etag: Option<String>,
+        len: u64,
+        buffer_bytes_max: usize,
+    ) -> Self {
         let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
-        let (held, ahead) = Default::default();
+        let (held, ahead, checksum, comparison) = Default::default();
         Self {
+            store,
             object,
             etag,
             len,
@@ -51,6 +66,8 @@ impl Download {
             asked: 0..0,
             held,
             ahead,
+            checksum,
+            comparison,
         }
     }
 
@@ -94,6 +111,10 @@ impl Download {
             let range = self.asked.end..self.len.min(self.asked.end + self.next_range_bytes);
             self.next_range_bytes = self.range_bytes.min(self.next_range_bytes * 3 / 2);
             self.asked.end = range.end;
+            if range.start == 0 && range.end < self.len {
+                let (object, etag, len) = (self.object.clone(), self.etag.clone(), self.len);
+                self.checksum = Some(Task::spawn(async move { object.checksum(etag.as_deref(), len).await })?);
+            }
             let whole_len = (!self.is_piece).then_some(self.len);
             self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), whole_len, range))?);
         }
@@ -103,9 +124,24 @@ impl Download {
     /// Waits for the next range, with which the object's metadata comes.
     pub fn fill(&mut self) -> Result<Metadata> {
         self.fetch_ahead(RANGES_AHEAD)?;
-        let metadata;
-        (metadata, self.held) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
+        let (metadata, data) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
+        self.compare(&data)?;
+        self.held = data;
         Ok(metadata)
+    }
+
+    fn compare(&mut self, next: &[u8]) -> Result<()> {
+        if let Some(checksum) = self.checksum.take() {
+            self.comparison = offshoot_s3::wait(checksum)?.map(Checksum::compare);
+        }
+        self.comparison.iter_mut().for_each(|comparison| comparison.add(next));
+        let is_last = self.asked.start + next.len() as u64 == self.len;
+        let Some(Err(why)) = self.comparison.take_if(|_| is_last).map(Comparison::finish) else { return Ok(()) };
+        let name = self.object.to_string();
+        if let Some(store) = self.store.clone() {
+            wait(ask(store, Question::FirstSeen { key: damage(&name), value: 0 }))?;
+        }
+        Err(Fault::Trouble(format!("can't read `{name}`: {why}. Start a new run")))
     }
 
     /// Ranges of one size that share a link all end together, so a long download begins with short ones.
@@ -120,6 +156,7 @@ impl Download {
     fn go_to(&mut self, offset: u64) {
         if offset != self.asked.start {
             (self.asked, self.held, self.ahead) = (offset..offset, Bytes::new(), VecDeque::new());
+            (self.checksum, self.comparison) = (None, None);
         }
     }
 
@@ -134,6 +171,19 @@ impl Download {
         self.asked.start += data.len() as u64;
         Ok(data)
     }
+}
+
+/// Names the fact that the run has been given damaged bytes of an object.
+fn damage(object: &str) -> u64 {
+    key_of(&("damaged download", object))
+}
+
+/// For a resumed run, which would carry on after the damage.
+pub(super) fn check_undamaged(root: &Root, object: &str) -> Result<()> {
+    if !root.identities.lock().is_known(damage(object))? {
+        return Ok(());
+    }
+    fail(format!("what the run has read of `{object}` didn't have the store's checksum. Start a new run"))
 }
 
 /// Servers quote an ETag in some answers and not in others.
@@ -168,7 +218,7 @@ pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn
     let Some(head) = offshoot_s3::wait(object.head_or_reason())? else {
         return fail(format!("can't read `{object}`: there is no such object or bucket"));
     };
-    let download = Download::new(object, head.etag, head.len, start.value_bytes_max);
+    let download = Download::new(Some(store.clone()), object, head.etag, head.len, start.value_bytes_max);
     wait(ask(store.clone(), Question::Reads(vec![(download.object.to_string(), download.identity())])))?;
     let (identity, offset) = decode_state(start.state)?.unwrap_or((download.identity(), first_offset(start.args)));
     if identity != download.identity() {

@@ -3,7 +3,7 @@
 //! A resumed run takes its claims from here, and checks that its sources are as it read them. It also checks, then and
 //! at its end, that no other run has replaced what it wrote.
 
-use super::download::identity;
+use super::download::{check_undamaged, identity};
 use super::metadata::run_of;
 use super::{wait, web};
 use crate::encoding::key_of;
@@ -131,7 +131,10 @@ impl<'a> Audit<'a> {
             Fact::Folder(_) | Fact::Stranded(_) | Fact::Uploading(_) => {}
             Fact::Glob(_) | Fact::GlobIn(..) | Fact::Written(_) => {}
             Fact::Read(objects) => {
-                objects.iter().try_for_each(|(name, was)| self.add(Check::Source(name.display().to_string(), was)))?
+                for (name, was) in objects.iter() {
+                    let name = name.display().to_string();
+                    check_undamaged(self.root, &name).and_then(|()| self.add(Check::Source(name, was)))?;
+                }
             }
             Fact::Downloaded { name, is_whole: true } => self.add(Check::Url(name.clone()))?,
             Fact::Downloaded { name, is_whole: false } => self.pass_over(name.clone()),

@@ -303,7 +303,8 @@ impl ObjectListing {
                 continue;
             }
             let Some((path, (etag, len))) = self.window.pop_first() else { break };
-            let download = Download::new(self.base.below(&path)?, etag, len, self.buffer_bytes_max);
+            let download =
+                Download::new(Some(self.store.clone()), self.base.below(&path)?, etag, len, self.buffer_bytes_max);
             self.last.clone_from(&path);
             self.registered.push_back((path, download));
         }

@@ -21,6 +21,7 @@ mod outlet;
 mod part;
 pub mod reach;
 pub mod registrar;
+mod roll_call;
 mod search;
 pub mod series;
 mod stragglers;
@@ -36,6 +37,7 @@ pub use leftovers::{Leftovers, sweep, sweep_late};
 pub use lookout::look_out;
 pub use mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, Mirror, NOTES_FOLDER, Ownership, local_folder};
 pub use outlet::BucketOutlet;
+pub use roll_call::{RollCall, check_listed};
 
 use crate::error::Result;
 

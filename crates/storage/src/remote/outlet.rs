@@ -5,8 +5,7 @@
 //! A root begins it before it asks whether the run is still its own, and a new root aborts those that it finds.
 
 use super::metadata::{describe, numbered_stamp, place_in_stream, run_of, stamp_of};
-use super::stragglers::Stragglers;
-use super::{Fact, at_once, keeping, unlisted, wait};
+use super::{Fact, at_once, keeping, roll_call, stragglers, unlisted, wait};
 use crate::error::{Error, Result, diverged, fail};
 use crate::footprint::{Paths, note_replaced, replaced};
 use crate::misses::Addition;
@@ -39,20 +38,12 @@ pub struct BucketOutlet {
     fenced: Mutex<HashSet<String>>,
     /// Of retained objects that this root has put, by their indexes. Others are read back before they are removed.
     etags: Mutex<HashMap<u64, String>>,
-    stragglers: Stragglers,
 }
 
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self {
-            sink,
-            target,
-            is_tree,
-            fenced: Mutex::default(),
-            etags: Mutex::default(),
-            stragglers: Stragglers::default(),
-        })
+        Ok(Self { sink, target, is_tree, fenced: Mutex::default(), etags: Mutex::default() })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {
@@ -103,8 +94,12 @@ impl BucketOutlet {
         for _ in 0..TRIES_MAX {
             let old = wait(async { Ok(object.head_or_reason().await?) })?;
             let gives_way = old.as_ref().map_or(Ok(true), |old| wait(self.gives_way(root, record, &object, old)))?;
-            if !gives_way || self.replace(root, record, bodies, &object, old.as_ref())? {
-                return self.stragglers.check_harmless(root, &object);
+            if !gives_way {
+                return Ok(());
+            }
+            stragglers::check_name(root, &object)?;
+            if self.replace(root, record, bodies, &object, old.as_ref())? {
+                return Ok(());
             }
         }
         fail(format!("can't write `{object}`: something else keeps changing it, or aborting its uploads"))
@@ -124,7 +119,7 @@ impl BucketOutlet {
             Ok(part.map(|(_, data)| data.into()).unwrap_or_default())
         };
         if etag.is_some() && etag == head.etag || Checkpoints::default().holds(record.body, read)? {
-            self.stragglers.remove(root, &object, &head)?;
+            stragglers::remove(root, &object, &head)?;
         }
         Ok(())
     }
@@ -215,7 +210,18 @@ impl Outlet for BucketOutlet {
         at_once(records, |record| self.remove_one(root, record))
     }
 
+    /// A later file of this sink at that place shows that the removal was answered.
+    fn doubt_removals(&self, root: &Root, records: &[Record]) -> Result<()> {
+        at_once(records, |record| match self.look(root, record)?.and_then(|sight| sight.index) {
+            Some(index) if index > record.index => Ok(()),
+            _ => stragglers::doubt(root, &self.object(record)?),
+        })
+    }
+
     fn note_lasting(&self, root: &Root, record: &Record) -> Result<()> {
+        if self.is_tree {
+            roll_call::note_tree(root, &self.target)?;
+        }
         let mut written = Paths::default();
         written.push(&self.place(record)?, self.sink);
         Fact::Written(written).note(root)

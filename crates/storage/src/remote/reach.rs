@@ -13,9 +13,10 @@ use crate::store::Store;
 use bytes::Bytes;
 use offshoot_graph::objects::ObjectRange;
 use offshoot_graph::{Location, ObjectUrl};
-use offshoot_s3::Object;
+use offshoot_s3::{Checksum, Object};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -81,15 +82,34 @@ pub fn object(store: &Arc<Store>, url: &str) -> Result<Object> {
 
 /// Reads here, or else has the root read. `None` if that version is gone.
 pub async fn read(store: Arc<Store>, part: ObjectRange) -> Result<Option<Bytes>> {
+    here_or_on_root(store, part, read_here, Question::Range).await
+}
+
+/// The store's, if the range is a whole object.
+pub async fn checksum(store: Arc<Store>, part: ObjectRange) -> Result<Option<Checksum>> {
+    if part.range.start > 0 { Ok(None) } else { here_or_on_root(store, part, checksum_here, Question::Checksum).await }
+}
+
+async fn here_or_on_root<T: DeserializeOwned, F: Future<Output = Result<T>>>(
+    store: Arc<Store>,
+    part: ObjectRange,
+    here: fn(ObjectRange) -> F,
+    question: fn(ObjectRange) -> Question,
+) -> Result<T> {
     let (own, url) = (store.clone(), part.url.clone());
     let reached = tokio::task::spawn_blocking(move || check_allowed(&url).and_then(|()| object(&own, &url))).await;
     if let Ok(object) = reached.or_else(|error| fail(error.to_string()))? {
-        match read_here(part.clone()).await.map_err(|fault| give_up(&store, &object, fault)) {
+        match here(part.clone()).await.map_err(|fault| give_up(&store, &object, fault)) {
             Err(Fault::OnlyOnRoot) => {}
-            read => return read,
+            done => return done,
         }
     }
-    ask_for(store, Question::Range(part)).await
+    ask_for(store, question(part)).await
+}
+
+pub(super) async fn checksum_here(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Checksum>> {
+    check_allowed(&url)?;
+    Ok(Object::parse(url)?.checksum(etag.as_deref(), range.end).await?)
 }
 
 pub(super) async fn read_here(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Bytes>> {

@@ -103,6 +103,8 @@ pub(super) enum Question {
     },
     /// Gives these bytes of an object that the run reads, unless that version is gone.
     Range(offshoot_graph::objects::ObjectRange),
+    /// Gives the store's checksum of such an object, if the range is all of it.
+    Checksum(offshoot_graph::objects::ObjectRange),
 }
 
 /// A refusal says whether it is a matter of a limit.
@@ -199,10 +201,11 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         }
         Question::Batch { place, content } => super::batch::keep(root, &Object::parse(place)?, &content).map(done)?,
         Question::KeptBatch { place } => return Ok(encode(&super::batch::read(root, &Object::parse(place)?)?)),
-        Question::Range(part) if !root.identities.lock().is_known(key_of(&part.url))? => {
+        Question::Range(part) | Question::Checksum(part) if !root.identities.lock().is_known(key_of(&part.url))? => {
             return fail(format!("the run doesn't read `{}`", part.url));
         }
         Question::Range(part) => return Ok(encode(&super::wait(reach::read_here(part))?)),
+        Question::Checksum(part) => return Ok(encode(&super::wait(reach::checksum_here(part))?)),
         Question::Acknowledged(state) => {
             Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().acknowledged().files())
         }

@@ -152,7 +152,7 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
         return Ok(false);
     };
-    let strong = header(&answer, ETAG).filter(|etag| etag.starts_with('"'));
+    let strong = etag_of(&answer).filter(|etag| etag.starts_with('"'));
     let strong = strong.map(|etag| (key_of(&url), key_of(&(Some(etag), None::<u64>))));
     let weak = weak_tags(&answer).into_iter().map(|(what, value)| (key_of(&(url, what)), value));
     let Some((key, value)) = strong.into_iter().chain(weak).next() else { return Ok(false) };
@@ -291,7 +291,7 @@ impl Download {
             Some(answer) => answer,
             None => request.send().await?,
         };
-        let etag = header(&answer, ETAG).filter(|etag| etag.starts_with('"')).map(String::from);
+        let etag = etag_of(&answer).filter(|etag| etag.starts_with('"')).map(String::from);
         match (answer.status(), range) {
             (StatusCode::OK, _) => {
                 self.check_framing(&answer)?;
@@ -513,10 +513,15 @@ fn is_same_page(one: &Url, other: &Url) -> bool {
 
 /// What stands for the version when there is no strong ETag.
 fn weak_tags(answer: &Response) -> Vec<(&'static str, u64)> {
-    let etag = header(answer, ETAG);
+    let etag = etag_of(answer);
     let tags = [("weak ETag", etag), ("date", header(answer, LAST_MODIFIED).filter(|_| etag.is_none()))];
     let tags = tags.into_iter().filter_map(|(name, text)| Some((name, key_of(&text?))));
     tags.filter(|_| etag.is_none_or(|etag| !etag.starts_with('"'))).collect()
+}
+
+/// An empty ETag is no ETag.
+fn etag_of(answer: &Response) -> Option<&str> {
+    header(answer, ETAG).filter(|etag| !offshoot_s3::is_empty_etag(etag))
 }
 
 fn header(answer: &Response, name: HeaderName) -> Option<&str> {

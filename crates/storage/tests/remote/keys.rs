@@ -13,6 +13,7 @@ const KEYS: &str = r#"{"AccessKeyId": "lent", "SecretAccessKey": "s", "Token": "
 fn cloud(request: &str, body: Vec<u8>) -> Option<Reply> {
     let has = |text: &str| request.contains(text) || String::from_utf8_lossy(&body).contains(text);
     match () {
+        _ if has("/regional/test/note") && has("/eu-north-1/s3/") => reply(200, "the regional note"),
         _ if has("/test/note") && has("Credential=lent/") => reply(200, "the note"),
         _ if has("/test/note") => error(403, "InvalidAccessKeyId"),
         _ if has("WebIdentityToken=the-identity") => reply(
@@ -31,12 +32,12 @@ fn cloud(request: &str, body: Vec<u8>) -> Option<Reply> {
     }
 }
 
-/// In each value, `SERVER` stands for the server's URL and `FILE` for a file with this content.
+/// In each value and in the file, `SERVER` stands for the server's URL and `FILE` for a file with this content.
 fn read_note(settings: &[(&'static str, &str)], file: &str, test: impl FnOnce(offshoot_s3::Result<Option<Vec<u8>>>)) {
     let set_up = || {
         let (server, folder) = (start_server(cloud), tempfile::tempdir().unwrap());
         let (path, none) = (folder.path().join("file"), folder.path().join("none"));
-        fs::write(&path, file).unwrap();
+        fs::write(&path, file.replace("SERVER", &server)).unwrap();
         let fill = |value: &str| value.replace("SERVER", &server).replace("FILE", path.to_str().unwrap());
         // Whatever went to another address would come to this server too.
         let fixed = [("AWS_ENDPOINT_URL", "SERVER"), ("ALL_PROXY", "SERVER"), ("HOME", none.to_str().unwrap())];
@@ -127,6 +128,35 @@ fn a_roles_keys_are_kept_if_they_cannot_be_renewed() {
         fs::write(std::env::var("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE").unwrap(), "refused").unwrap();
         assert_outlasts_a_failure(|| true);
     });
+}
+
+/// Fixed keys, and a profile with these lines for all else.
+fn read_by_profile(lines: &str, test: impl FnOnce(offshoot_s3::Result<Option<Vec<u8>>>)) {
+    let keys = [("AWS_ACCESS_KEY_ID", "lent"), ("AWS_SECRET_ACCESS_KEY", "s"), ("AWS_ENDPOINT_URL", "")];
+    let profile = [("AWS_PROFILE", "team"), ("AWS_CONFIG_FILE", "FILE")];
+    read_note(&[&keys[..], &profile].concat(), &format!("[profile team]\n{lines}"), test);
+}
+
+#[test]
+fn a_profiles_endpoint_for_s3_and_its_region_count_whatever_gives_the_keys() {
+    let lines = "region = eu-north-1\nendpoint_url = SERVER/general\nservices = ours\n\
+                 [services ours]\ns3 =\n  endpoint_url = SERVER/regional\n";
+    read_by_profile(lines, |note| assert_eq!(note, Ok(Some(b"the regional note".into()))));
+}
+
+#[test]
+fn a_services_section_that_is_missing_is_named() {
+    read_by_profile("endpoint_url = SERVER\nservices = uors\n[services ours]\n", |note| assert_fails(note, "uors"));
+}
+
+#[test]
+fn an_endpoint_where_amazons_library_ignores_it_is_refused() {
+    read_by_profile("endpoint_url = SERVER\ns3 =\n  endpoint_url = SERVER\n", |note| assert_fails(note, "under `s3`"));
+}
+
+#[test]
+fn a_profile_that_cannot_be_parsed_is_refused() {
+    read_by_profile("endpoint_url = SERVER\nregion eu-north-1\n", |note| assert_fails(note, "line 3"));
 }
 
 #[test]

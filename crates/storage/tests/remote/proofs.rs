@@ -48,17 +48,45 @@ fn a_run_is_resumed_without_outputs_that_were_taken_but_not_without_their_disk()
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
-fn the_copy_of_a_replaced_object_stays_in_that_objects_folder() {
+fn the_copy_of_a_replaced_object_is_in_the_runs_state() {
     with_bucket(|| {
-        for args in [&["s3://test/plain"][..], &["s3://test/retained", "5"]] {
+        for (args, in_bucket) in
+            [(&["s3://test/plain"][..], false), (&["s3://test/retained", "5"], false), (&["s3://test/mirrored"], true)]
+        {
             let (base, site) = (tempdir().unwrap(), &args[0]["s3://test/".len()..]);
             put(&format!("{site}/private/pay"), b"old");
-            let root = Engine::create(base.path());
+            let state = if in_bucket { "s3://test/keeper".into() } else { base.path().join("state") };
+            let root = Engine::create_at(&state, base.path());
             let mut sink = root.start("write_files", 1, args, None).unwrap();
             sink.feed(&file("private/pay", b"new")).and_then(|()| root.commit(&sink.end()?)).unwrap();
-            assert_eq!((keys(site).len(), keys(&format!("{site}/private")).len()), (2, 2));
-            root.store.finish(true).unwrap();
             assert_eq!(keys(site), [format!("{site}/private/pay")]);
+            let clash = format!("{:?}", root.read("read", &[&format!("{}/private/pay", args[0])]));
+            let Some((_, copy)) = clash.split_once("is kept as `") else {
+                // A retained path is claimed by nobody.
+                assert!(files_below(&state).iter().any(|path| fs::read(path).unwrap() == b"old") && args.len() == 2);
+                continue;
+            };
+            let copy = copy.split('`').next().unwrap();
+            let read = || copy.strip_prefix("s3://test/").map_or_else(|| fs::read(copy).ok(), get);
+            assert!(read().unwrap() == b"old" && copy.starts_with(state.to_str().unwrap()), "{copy}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_replaced_object_is_copied_only_if_a_source_could_name_it_and_only_until_success() {
+    with_bucket(|| {
+        for (source, copies) in [("s3://test/other/", 0), ("s3://test/named/", 1)] {
+            let (base, state) = (tempdir().unwrap(), format!("state-{copies}"));
+            put("named/it", b"old");
+            let root = Engine::create_at(format!("s3://test/{state}").as_ref(), base.path());
+            root.store.set_source_starts(vec![source.into()]);
+            root.save("write", 1, "s3://test/named/it", &data(b"new")).unwrap();
+            let count = || keys(&format!("{state}/.offshoot")).iter().filter(|key| get(key).unwrap() == b"old").count();
+            assert_eq!(count(), copies);
+            root.store.finish(true).unwrap();
+            assert_eq!((count(), keys("named").len()), (0, 1));
         }
     });
 }

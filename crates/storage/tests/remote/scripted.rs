@@ -165,6 +165,26 @@ fn a_listing_that_cannot_go_on_is_a_failure() {
 }
 
 #[test]
+fn a_listing_whose_pages_go_round_is_a_failure() {
+    let mut tokens = ["first"].into_iter().chain(["a", "b", "c"].into_iter().cycle());
+    let more = |token| format!("<IsTruncated>true</IsTruncated><NextContinuationToken>{token}</NextContinuationToken>");
+    with_script(
+        move |_, _| page::<&str>([], &more(tokens.next()?)),
+        || assert_fails(Engine::detached().read("read_files", &["s3://test/in/*"]), "in a circle"),
+    );
+}
+
+#[test]
+fn a_store_that_ignores_an_uploads_checksum_is_caught_by_its_etag() {
+    let stored = |etag: &str| stamped(&format!("etag: \"{etag}\""));
+    let [right, wrong] = ["5eb63bbbe01eeed093cb22bb8f5acdc3", "00b63bbbe01eeed093cb22bb8f5acdc3"];
+    with_replies([("PUT", error(400, "BadDigest")), ("PUT", stored(right)), ("PUT", stored(wrong))], || {
+        assert_eq!(notes::write("s3://test/note", b"hello world".into()), Ok(()));
+        assert_fails(notes::write("s3://test/note", b"hello world".into()), "is damaged");
+    });
+}
+
+#[test]
 fn a_refusal_gives_its_reason_and_not_the_token() {
     with_script(
         |_, _| error(400, "ExpiredToken"),

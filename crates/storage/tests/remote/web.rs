@@ -44,11 +44,14 @@ fn answer(mut stream: impl Read + Write, count: usize) -> std::io::Result<()> {
         _ if has("elsewhere") => "302 Found\r\nlocation: /plain".into(),
         _ if has("busy") && count == 0 => "429 Too Many Requests\r\nretry-after: 1".into(),
         _ if has("moved") => format!("302 Found\r\nlocation: http://{}/", header("host: ").unwrap()),
-        _ if header("if-match: ").is_some_and(|wanted| wanted != etag) => "412 Precondition Failed".into(),
+        _ if header("if-match: ").is_some_and(|wanted| wanted != etag && !has("blank")) => {
+            "412 Precondition Failed".into()
+        }
         _ if from > 0 => format!("206 Partial Content\r\ncontent-range: bytes {from}-{}/{whole}", to - 1),
         _ => "200 OK".to_owned(),
     };
     let etag = if has("tagged") { format!("etag: {etag}\r\n") } else { String::new() };
+    let etag = if has("blank") { "etag: \"\"\r\n".into() } else { etag };
     let is_cut = has("cut") || has("breaking") && count.is_multiple_of(2) || has("stingy") && count == 0;
     let sent = if status.contains("content-encoding") { &[0; LEN] } else { &body[..] };
     let sent = &sent[from..if is_cut { from.max(LEN * 6 / 10) } else { to }];
@@ -111,6 +114,13 @@ fn a_short_changed_or_missing_body_is_a_failure() {
         assert_fails(read("cut-tagged"), "can't read");
         assert_fails(read("missing?token=secret"), "/missing`: the server answers 404");
         assert_fails(read("moved"), "without TLS");
+    });
+}
+
+#[test]
+fn an_empty_etag_vouches_for_nothing() {
+    with_server(true, |server| {
+        assert_fails(Engine::detached().read("read", &[&format!("{server}/breaking-changing-blank")]), "has changed");
     });
 }
 

@@ -18,8 +18,8 @@ fn uploads(prefix: &str, aborts: bool) -> usize {
 
 /// Whether the object is as it was, or the run's message names a copy of that.
 fn is_kept(key: &str, ended: &Ended) -> bool {
-    let named = ended.stderr.split('`').filter_map(|word| word.strip_prefix("s3://test/"));
-    named.chain([key]).any(|key| get(key).is_some_and(|content| content == b"PRECIOUS"))
+    let copies = ended.stderr.split('`').filter_map(|word| std::fs::read(word).ok());
+    copies.chain(get(key)).any(|content| content == b"PRECIOUS")
 }
 
 #[test]
@@ -28,7 +28,8 @@ fn a_clash_loses_no_object_wherever_its_steps_run() {
     let bodies = [
         r#"{ read("URL") | sh("tr A-Z a-z") } on engine() | write("URL")"#,
         r#"{ read_files("URL*") | tar() } on engine() | write("URL")"#,
-        r#"range(2) | each(n => { "{n}" | bytes() | write("URL") } on engine())"#,
+        r#"let sizes = range(2) | each(n => { "{n}" | bytes() | write("URL") } on engine()) | collect()
+           if len(sizes) > 2 { read("URL") | stdout() }"#,
         r#"let saved = "new" | bytes() | write("URL")
            if saved > 0 { { read("URL") | sh("cat") } on engine() | write("copy") }"#,
     ];

@@ -14,11 +14,13 @@ struct Store {
     /// It gets other bytes once some are asked for.
     unsteady: Option<&'static str>,
     refusals_left: usize,
+    has_empty_etags: bool,
 }
 
 impl Store {
-    fn etag(&self, key: &str) -> u8 {
-        self.bucket.objects.get(key).and_then(|data| data.first()).copied().unwrap_or(0)
+    fn etag(&self, key: &str) -> String {
+        let first = self.bucket.objects.get(key).and_then(|data| data.first()).copied().unwrap_or(0);
+        if self.has_empty_etags { String::new() } else { first.to_string() }
     }
 
     /// Its first byte is its ETag.
@@ -105,6 +107,15 @@ fn a_later_run_fetches_only_new_versions_and_what_was_damaged() {
         assert!(scene.0.command("sh").args(["-ec", damage]).status().unwrap().success());
         assert_eq!(run(), 256 << 10);
     }
+}
+
+#[test]
+fn an_empty_etag_names_no_version() {
+    let scene = Scene::new();
+    scene.1.lock().unwrap().has_empty_etags = true;
+    scene.survey("files", ":", 1);
+    scene.1.lock().unwrap().put("in/large", 3 * MIB, 2);
+    scene.survey("files", ":", 1);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::folder::Folder;
 use super::{Attempt, Feeds, KILLED, Step, records};
 use crate::runner::lock;
 use laying::{Stub, Stubs, unlaid};
-use offshoot_graph::objects::{ObjectRange, ReadError};
+use offshoot_graph::objects::{Check, ObjectRange, ReadError};
 use offshoot_graph::{Bodies, CommandOption, CommandOutcome};
 use offshoot_os::supervise::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others};
 use offshoot_os::{file_identity, set_file_mode, set_modified};
@@ -56,6 +56,7 @@ struct Reader {
 struct Download<'a> {
     reader: &'a Reader,
     object: ObjectRange,
+    check: Option<Box<dyn Check>>,
     ahead: ReadAhead,
     offset: u64,
 }
@@ -150,7 +151,7 @@ impl Attempt {
 
 impl Reader {
     fn download(&self, object: ObjectRange) -> Download<'_> {
-        Download { reader: self, object, ahead: ReadAhead::default(), offset: 0 }
+        Download { reader: self, object, ahead: ReadAhead::default(), offset: 0, check: None }
     }
 
     /// Ends the attempt, and gives its outcome.
@@ -177,8 +178,17 @@ impl Download<'_> {
     async fn next(&mut self) -> Step<Option<Vec<u8>>> {
         let (Reader { attempt, fetcher, .. }, range) = (self.reader, self.offset..self.offset + DOWNLOAD_STEP_BYTES);
         self.offset = range.end;
+        let step = async {
+            if range.start == 0 {
+                self.check = fetcher.objects.clone().check(self.object.clone()).await?;
+            }
+            let data = self.ahead.read(fetcher, (0, self.object.clone()), range).await?;
+            self.check.iter_mut().for_each(|check| check.add(&data));
+            let verdict = self.check.take_if(|_| data.is_empty()).map_or(Ok(()), |check| check.finish());
+            verdict.map(|()| data).map_err(|why| ReadError::Failed(format!("can't read `{}`: {why}", self.object.url)))
+        };
         let read = tokio::select! {
-            read = self.ahead.read(fetcher, (0, self.object.clone()), range) => read,
+            read = step => read,
             _ = attempt.abandoned.wait() => return Err(KILLED),
             _ = attempt.interrupted.wait() => return Err(CommandOutcome::Lost),
         };

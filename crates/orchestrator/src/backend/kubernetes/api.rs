@@ -51,8 +51,10 @@ impl Api {
         self.send(request).await?.json().await.map_err(describe)
     }
 
+    /// A field that the server doesn't know is refused, and not dropped.
     pub async fn create(&self, kind: &str, object: &Value) -> Result<Value, Refusal> {
-        let response = send_patiently(self.request(Method::POST, kind)?.json(object)).await?;
+        let request = self.request(Method::POST, kind)?.query(&[("fieldValidation", "Strict")]);
+        let response = send_patiently(request.json(object)).await?;
         let status = response.status();
         Ok(check(response).await.map_err(|reason| judge(status, reason))?.json().await.map_err(describe)?)
     }

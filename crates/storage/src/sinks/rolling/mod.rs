@@ -91,6 +91,11 @@ pub trait Outlet: Send + Sync {
     /// Removes for good those that are still in their places.
     fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()>;
 
+    /// Comes before that if an earlier root may have asked for the same.
+    fn doubt_removals(&self, _root: &Root, _records: &[Record]) -> Result<()> {
+        Ok(())
+    }
+
     /// Lists a file that will never be removed among the run's outputs.
     fn note_lasting(&self, root: &Root, record: &Record) -> Result<()>;
 
@@ -107,6 +112,8 @@ pub struct Rolling {
     playlists: Playlists,
     /// Whether the commit under way gives a file the path of one that it removes.
     reuses_paths: bool,
+    /// Whether an earlier root began that commit.
+    is_inherited: bool,
     /// The paths of versions at which this root knows that no later one stands.
     caught_up: HashSet<Bytes>,
 }
@@ -164,6 +171,7 @@ impl Rolling {
             paths: None,
             playlists: Playlists::default(),
             reuses_paths: false,
+            is_inherited: false,
             caught_up: HashSet::new(),
         })
     }
@@ -286,6 +294,9 @@ impl Rolling {
         while *offset < end {
             let group = self.read_group(offset, end)?.into_iter().map(|(_, record)| record);
             let files = Vec::from_iter(group.filter(|record| !record.is_version()));
+            if self.is_inherited {
+                self.outlet.doubt_removals(root, &files)?;
+            }
             if !files.is_empty() {
                 self.outlet.remove(root, &files)?;
             }
@@ -354,12 +365,12 @@ impl Publisher for Rolling {
         if !(self.bodies.prepare(from.checked(), to.checked(), syncs)? && self.list.prepare(from.log, to.log, syncs)?) {
             return not_staged(to, self.staging());
         }
-        self.prepare_again(root, from, to, syncs)
+        self.prepare_again(root, from, to, syncs).map(|()| self.is_inherited = false)
     }
 
     fn prepare_again(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let (mut paths, mut kept_from) = (self.take_paths(root, from)?, Roll::of(from).kept_from);
-        self.reuses_paths = false;
+        (self.reuses_paths, self.is_inherited) = (false, true);
         while paths.covered.end < to.log.len {
             let (record, earlier) = self.index_next(&mut paths)?;
             let (place, mut claims) = (self.outlet.place(&record)?, root.claims.lock());

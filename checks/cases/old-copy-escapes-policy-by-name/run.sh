@@ -1,5 +1,5 @@
 #!/bin/bash
-# If a bucket's policy closes an object by its own name or ending, and not by its folder, the hidden copy that a run keeps of it is open.
+# A bucket's policy closes an object by its own name, and not by its folder. No copy that a run keeps of it may be open.
 . "$(dirname "$0")/../lib.sh"
 export MINIO_ROOT_USER=test-key MINIO_ROOT_PASSWORD=test-secret MINIO_UPDATE=off MINIO_BROWSER=off
 export no_proxy=127.0.0.1 AWS_ACCESS_KEY_ID=test-key AWS_SECRET_ACCESS_KEY=test-secret AWS_ENDPOINT_URL=http://127.0.0.1:9000
@@ -12,7 +12,8 @@ mkdir -p in/private; echo welcome > in/index.html
 cat > p.flow <<'END'
 treatment main(test: String) {
     let site = read_files("**") | write_files("s3://test/site")
-    exec([test], after: [site])
+    let name = exec([test], after: [site]) | text()
+    if name != "" { read(name) | stdout() }
 }
 END
 try() {  # The smoke test's program
@@ -25,4 +26,5 @@ try true; [ "$rc $open$(curl -s $AWS_ENDPOINT_URL/test/site/index.html)" = "0 we
 try false; [ $rc = 1 ] || { echo "the smoke test should fail; exit $rc"; exit 99; }
 exec 2> end.log
 echo "expected that a reader without keys gets nothing of site/private/pay; got its content from: ${open:-nowhere}"
-[ -z "$open" ]
+[ -z "$open" ] || exit 1
+grep -rq salaries-true state-false/data || { echo "the run's state has no copy"; exit 1; }

@@ -1,0 +1,129 @@
+//! Before a run succeeds, lists each tree that it has written. A store may accept a key and leave it out of its listings,
+//! so that no glob finds it. A listing is the only proof, whatever the store is called.
+
+use super::{Fact, wait};
+use crate::encoding::key_of;
+use crate::error::{Result, fail};
+use crate::footprint::visit;
+use crate::journal::Entry;
+use crate::root::Root;
+use crate::store::OutputEvent;
+use crate::table::Table;
+use futures::{StreamExt, TryStreamExt, stream};
+use offshoot_s3::limits::REQUESTS_MAX;
+use offshoot_s3::{ErrorKind, Listed, Object};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const WAITING_OBJECTS_MAX: usize = 8192;
+/// With no more names than this right in a tree's folder, each is listed by itself, since the folder may hold much else.
+const NAMES_LISTED_APART_MAX: usize = 32;
+
+/// How many of the objects that the journal has as written are accounted for.
+#[derive(Default)]
+pub struct RollCall(AtomicU64);
+
+struct Call<'a> {
+    root: &'a Root,
+    /// The URLs that have been listed.
+    seen: Mutex<Table>,
+    /// Paths, by the URLs of their trees.
+    waiting: BTreeMap<String, Vec<String>>,
+}
+
+pub(super) fn note_tree(root: &Root, folder: &Object) -> Result<()> {
+    root.identities.lock().first_seen(&root.journal, tree_key(folder.to_string().trim_end_matches('/')), 0).map(drop)
+}
+
+fn tree_key(folder: &str) -> u64 {
+    key_of(&("tree of objects", folder))
+}
+
+/// Fails if an object of a tree exists, and isn't listed.
+pub fn check_listed(root: &Root) -> Result<()> {
+    let mut call = Call { root, seen: Table::new(&root.folder.path).into(), waiting: BTreeMap::new() };
+    let (done, mut count) = (root.roll_call.0.load(Relaxed), 0);
+    visit(root, |entry| {
+        let Entry::Remote(Fact::Written(objects)) = entry else { return Ok(()) };
+        for (name, _) in objects.iter() {
+            count += 1;
+            if count > done {
+                call.add(&name.to_string_lossy())?;
+            }
+            if count % WAITING_OBJECTS_MAX as u64 == 0 {
+                call.check_waiting()?;
+            }
+        }
+        Ok(())
+    })?;
+    call.check_waiting().map(|()| root.roll_call.0.store(count, Relaxed))
+}
+
+impl Call<'_> {
+    fn add(&mut self, url: &str) -> Result<()> {
+        for (end, _) in url.rmatch_indices('/') {
+            if self.root.identities.lock().is_known(tree_key(&url[..end]))? {
+                self.waiting.entry(url[..=end].into()).or_default().push(url[end + 1..].into());
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_waiting(&mut self) -> Result<()> {
+        let trees = std::mem::take(&mut self.waiting);
+        // A run that uses no server starts no threads for one.
+        if trees.is_empty() {
+            return Ok(());
+        }
+        let checks = stream::iter(&trees).map(|(tree, paths)| self.check_tree(tree, paths));
+        wait(checks.buffer_unordered(REQUESTS_MAX).try_collect())
+    }
+
+    async fn check_tree(&self, url: &str, paths: &[String]) -> Result<()> {
+        let tree = Object::parse(url)?;
+        let unseen = || paths.iter().filter(|path| !self.has_seen(&format!("{url}{path}")));
+        let names = BTreeSet::from_iter(unseen().map(|path| first_name(path)));
+        let starts = if names.len() <= NAMES_LISTED_APART_MAX { names } else { [""].into() };
+        if futures::future::join_all(starts.iter().map(|start| self.list(&tree, start))).await.contains(&false) {
+            return Ok(());
+        }
+        let look = async |path: &String| {
+            let object = tree.below(path)?;
+            // A reader may have taken it away, and a writer may since have put it back.
+            let exists = async || match object.head().await {
+                Err(error) if error.kind == ErrorKind::Denied => Ok(false),
+                head => head.map(|head| head.is_some()),
+            };
+            let is_unlisted = async || self.list(&tree, first_name(path)).await && !self.has_seen(&object.to_string());
+            if !(exists().await? && is_unlisted().await && exists().await?) {
+                return Ok(());
+            }
+            fail(format!(
+                "the store has `{object}`, but leaves it out of its listing of `{tree}`, so no glob would find it. Give \
+                 it or its folder another name"
+            ))
+        };
+        stream::iter(unseen()).map(look).buffer_unordered(REQUESTS_MAX).try_collect().await
+    }
+
+    fn has_seen(&self, url: &str) -> bool {
+        matches!(self.seen.lock().get(key_of(&url)), Ok(Some(_)))
+    }
+
+    /// False if it can't be listed, which proves nothing against the objects.
+    async fn list(&self, tree: &Object, start: &str) -> bool {
+        let note = |listed: Listed| self.seen.lock().insert(key_of(&listed.object().to_string()), 0);
+        let Err(error) = tree.list_tree(start).map_ok(note).try_collect::<()>().await else { return true };
+        if error.kind != ErrorKind::Denied {
+            let notice = format!("can't check that globs find what the run has written: {error}");
+            (self.root.observer)(OutputEvent::Notice(notice));
+        }
+        false
+    }
+}
+
+fn first_name(path: &str) -> &str {
+    path.split('/').next().unwrap_or(path)
+}

@@ -1,0 +1,66 @@
+# The rule for stores: prove what a store did
+
+## The problem
+
+About 26 bugs came from taking a store's word, and each fix taught the client one more quirk: a name that MinIO hides, a probe of whether a
+delete heeds its condition, a place for a copy that a policy might cover. Nine were open. Among them, a byte that changed on its way was saved,
+or was kept on a host for later runs.
+
+## The rule
+
+Prove what a store did, and learn no more of its quirks. [The manual](../docs/object-storage.md#what-is-proved) has it for users.
+
+## Checksums
+
+The plan was a CRC, which costs almost nothing. Sending right and wrong checksums to both test servers showed:
+
+| | SeaweedFS 4.18 | MinIO 2025-01-20 |
+|---|---|---|
+| A wrong CRC-32, CRC-32C or CRC-64, on a put or a part | **Saved, with 200** | Refused |
+| A wrong `Content-MD5` | Refused | Refused |
+| The CRC of a put, in a `HEAD` | None | Given |
+| The same in the answer to a range, even one of the whole object | None | **None** |
+| An upload that declares a CRC, completed with ETags alone | Completed, with no CRC | `InvalidPart` |
+
+So uploads carry an MD5, in the one function that sends every request. It replaces the signed SHA-256 of the body, which SeaweedFS didn't
+check and streamed bodies didn't have. A CRC for stores that echo it would be cheaper, but needs a second path that can't be tried on Amazon here.
+
+A download in one request is compared in that same function, and fetched again. A longer one asks for the checksum with a `HEAD` beside its first
+range. A host's tree gets its chunks from several engines in any order, so each large object is read back once it is whole.
+
+A stream can't be held back until its end. It fails before its last range, and the root records that, since `resume` would otherwise carry on after
+the damage. The running hash isn't in checkpoints, so a stream that is damaged *and* then restarted from one is not compared.
+
+An ETag counts as an MD5 where Amazon documents that. A store whose ETags only look so fails by name, and the message gives Amazon's own setting
+to turn the comparison off. The ETag of an upload of one part is the MD5 of its MD5, which covers the small objects that Offshoot writes. Trusting that
+for any size was wrong: on SeaweedFS a part that was copied from a piece has another, and three sound objects of 6 to 20 MiB were refused. Accepting two downloads that agree would have spared that, and passed a proxy that always damages the same byte.
+
+512 MiB on MinIO in memory, three runs each, on a busy machine. The new build was a development one, so these are upper bounds:
+
+| | 0.4.0 | With the rule |
+|---|---|---|
+| Upload | 0.92 to 1.06 s, 1.0 s of CPU | 1.02 to 1.16 s, 1.75 s of CPU |
+| Download of an object whose ETag is its MD5 | 0.60 to 0.67 s | **1.27 to 1.44 s** |
+| Download of one in several parts, which has no checksum there | 0.41 to 0.60 s | 0.41 to 0.61 s |
+
+MD5 can't be spread over cores. Tools put only small objects in one request, and an object with a CRC is compared by that.
+
+## Settings
+
+`aws-config` was the plan. Its loader turns a file that it can't read or parse, and an endpoint that it doesn't like, into a log line and a default,
+which is the very fault. Its chain for the region asks the metadata service. So the client uses `aws-runtime`, the parser and the order of
+precedence that `aws-config` is built on, and reads the files itself. That adds 20 crates, and not 29. Keys are found as before.
+
+## Listing, removing and copying
+
+- The listing is made once, before success, from the journal's list of what was written. One after each commit would list a large folder again and
+  again. A tree with up to 32 names at its top lists only those, since it may lie in a bucket of millions.
+- A removal in doubt closes its name for good. A new root doubts the removals of the commit that it finishes, unless a later file of that name
+  shows that they were answered. So `retain` with names that come again can fail after a take-over.
+- The copy of a replaced object goes to the run's state: by the store if that is in a bucket, and else by a download. The compiler already knew how
+  each path starts, so a program whose sources lie elsewhere makes no copy at all, where it used to make one for each object.
+
+## What it deleted
+
+The clock and the probe of `stragglers.rs`, the copies beside users' objects, the parser of profiles, and the rule for when to sign a request again.
+It added more than it deleted: about 600 lines, most of them for checksums.
