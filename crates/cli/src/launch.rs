@@ -60,10 +60,14 @@ impl Served {
     }
 
     /// Tells the service why its root never began. No other root uses a folder that a service keeps.
-    pub fn reject(&self, state: &Path, error: Error) -> Error {
+    /// `new_id` is that of the record which it was to make, if any.
+    pub fn reject(&self, state: &Path, new_id: Option<&str>, error: Error) -> Error {
         if self.is_served() {
             let (outcome, owes_finally) = (error.outcome(), offshoot_run::is_interrupted(state));
-            let cause = Cause::of(&outcome, state);
+            let is_shared = offshoot_run::folder::local(state) != state;
+            let is_forestalled = |id| is_shared && Record::read(state).is_ok_and(|it| it.is_some_and(|it| it.id != id));
+            let cause =
+                Cause::of(&outcome, state).or_else(|| new_id.is_some_and(is_forestalled).then_some(Cause::Forestalled));
             _ = Ending::now(outcome, cause, owes_finally).save(state, true);
         }
         error

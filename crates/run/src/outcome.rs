@@ -38,6 +38,8 @@ pub enum Cause {
     Outage,
     /// The run had nothing left to do but to wait for one.
     Approval,
+    /// It was to begin the run, but a root of an earlier term, which had stalled, did so first.
+    Forestalled,
 }
 
 static IS_PARKING: AtomicBool = AtomicBool::new(false);

@@ -60,7 +60,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         })
         .map_err(|error| args.served.allow_for_cancel(error))
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
-        .map_err(|error| args.served.reject(state, error))
+        .map_err(|error| args.served.reject(state, None, error))
         .map_err(|error| advise(error, state, &args.served))?;
     conclude(offshoot_run::as_parked(outcome), state, &args.served)
 }

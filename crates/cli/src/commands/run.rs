@@ -41,10 +41,11 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (events, is_temporary) = (options.events.clone(), args.state.is_none());
     let id = format!("{:012x}", offshoot_os::random_id() >> 16);
     let state = args.state.clone().unwrap_or_else(|| Path::new(folder::RUNS).join(&id));
-    let outcome = prepare(&args, options, id, &state, treatments)
+    let outcome = prepare(&args, options, id.clone(), &state, treatments)
         .and_then(|prepared| start(prepared, &state, is_temporary, treatments))
         .map_err(|error| args.served.allow_for_cancel(error));
-    let outcome = outcome.map_err(|error| args.served.reject(&state, reject(events.as_deref(), false, error)))?;
+    let outcome =
+        outcome.map_err(|error| args.served.reject(&state, Some(&id), reject(events.as_deref(), false, error)))?;
     if is_temporary && outcome.status == Status::Succeeded {
         folder::remove_run_but(&state, &[folder::REPORTS]);
         _ = fs::remove_dir(&state);

@@ -4,12 +4,15 @@
 pub mod postgres;
 
 use crate::object_storage::seaweed::{self, ports};
+use crate::object_storage::settings;
+use crate::relay::{mentions, relay};
 use crate::shared_state::{lose, objects, with_outages};
 use crate::support::{CLEANING, Process, Service, answer, assert_contains, eventually};
 use postgres::Postgres;
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::fs::{self, File};
+use std::sync::{Arc, OnceLock};
 
 pub struct Shared {
     pub database: Postgres,
@@ -249,6 +252,56 @@ fn a_root_that_stands_still_as_it_starts_does_not_take_the_run_back_or_outlive_i
                 assert_eq!(first.starts("a"), 0);
             }
         }
+    });
+}
+
+#[derive(Default)]
+struct Hold {
+    has_caught: OnceLock<()>,
+    is_released: OnceLock<()>,
+}
+
+/// The replica's roots wait at their first write of a run's record.
+fn hold_first_records(replica: &mut Service) -> Arc<Hold> {
+    let (name, url) = settings().into_iter().find(|(name, _)| name.contains("ENDPOINT")).unwrap();
+    let hold = Arc::new(Hold::default());
+    let same = hold.clone();
+    let url = relay(&url, move |_, piece| {
+        if piece.starts_with(b"PUT") && mentions(piece, "/record/") {
+            same.has_caught.get_or_init(|| ());
+            same.is_released.wait();
+        }
+        true
+    });
+    replica.environment.push((name, url));
+    hold
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_is_resumed_if_its_stalled_first_root_makes_the_state_just_before_its_heirs_does() {
+    with_shared(|shared| {
+        let [(mut first, first_root), (mut heir, second_root)] = [(); 2].map(|()| {
+            let mut replica = Service::stopped();
+            let hold = hold_first_records(&mut replica);
+            (replica, hold)
+        });
+        shared.start(&mut first, &[]);
+        let id = first.submit(&submission(&first, "a", true));
+        first.release("a");
+        eventually("the first root to stall", || first_root.has_caught.get());
+        first.kill();
+        shared.start(&mut heir, &[]);
+        eventually("the second root to stall", || second_root.has_caught.get());
+
+        first_root.is_released.get_or_init(|| ());
+        first.await_root_end(&id);
+        second_root.is_released.get_or_init(|| ());
+        heir.expect(&id, "succeeded");
+        assert_eq!(
+            (first.starts("a"), objects(&heir, &format!("{}*", out_key(&first, "a")))),
+            (1, "early\nlate\n".into())
+        );
     });
 }
 

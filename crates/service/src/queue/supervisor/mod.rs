@@ -146,10 +146,15 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
             let is_unasked = outcome.status == Status::Invalid && owes_finally;
             verdict(if is_unasked { Status::Failed } else { outcome.status }, shortened(outcome.message.clone()))
         }
+        // The run has had no earlier root, so the state is another's.
+        (_, Some(Cause::Forestalled)) if row.terms == 1 && row.term == row.first_term => {
+            Verdict::End(Status::Invalid, shortened(stop.message()))
+        }
         _ if row.run.cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
         (_, Some(Cause::FullDisk)) => Verdict::AwaitRoom,
         (_, Some(Cause::Approval)) => Verdict::AwaitApproval,
         (_, Some(Cause::Outage)) if status == Some(Status::Invalid) => Verdict::Retry,
+        (_, Some(Cause::Forestalled)) => Verdict::Retry,
         _ if stop.is_untried => Verdict::Retry,
         _ if row.run.deaths >= resumes_max => {
             let message = format!("its root died again after {resumes_max} resumes: {}", stop.message());
