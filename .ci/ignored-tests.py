@@ -10,6 +10,9 @@ QUIET = {
     "tree_uses_80_engines": 8,
     "limits::memory::a_storm": 8,
     "limits::items::saved_items": 2,
+    # These plant their own load on eight cores, and test the margin of a short lease under it.
+    "a_busy_tree_8_levels_deep": 4,
+    "a_full_slow_link_and_busy_cores": 4,
     # `strace` stops these at every system call, under the same lock of the kernel that other tests' forks take.
     "faults::system_calls": 1,
     "writes_and_syncs_slower_than_the_lease": 1,

@@ -22,7 +22,7 @@ RECOVERY = [
     *(f"execution/{name}.rs" for name in ("node", "each", "each/joining", "copies", "settled")),
     *(f"streams/{name}.rs" for name in ("repair", "reading", "receiving", "sending", "routing", "settled")),
     *(f"placement/{name}.rs" for name in ("hand_offs", "leasing", "moving")),
-    *(f"placement/lease/{name}.rs" for name in ("asks", "children", "held", "mod")),
+    *(f"placement/lease/{name}.rs" for name in ("asks", "children", "held", "mod", "root_clock", "tree")),
 ]
 SUITES = ("offshoot_core", "stories", "seeds")
 LIST = "mutants.json"

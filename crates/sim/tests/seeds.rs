@@ -114,6 +114,26 @@ fn they_hold_when_engines_stall_and_leases_are_renewed_beside_their_cores() {
     assert!(["cores kept busy", "short stops", "engines lost"].iter().all(|event| tally.contains_key(*event)));
 }
 
+/// Random programs seldom go deep enough for the root to grant leases to others than its children.
+#[test]
+fn they_hold_in_a_deep_tree_that_stalls() {
+    let program = r#"treatment descend(depth: Int, name: String) -> Stream<Byte> {
+  let own = exec(["{name}{depth}", "prelude=20", "differs_from=0", "works_ms=12000"]).stdout
+  if depth == 1 { own } else { concat(descend(depth - 1, name) on engine(), own) }
+}
+treatment main(dir: String, out: String) {
+  { range(2) | each(n => descend(2 + 3 * n, "w{n}-") on pool(size: 2), width: 2) } on engine() | write("{out}/a")
+}
+"#;
+    let hazards = [Hazard::Freeze, Hazard::Partition, Hazard::Vanish, Hazard::Kill, Hazard::Drain, Hazard::RootCrash];
+    for dormancy in [false, true] {
+        let (program, hazards) = (Some(Generated::written(program)), hazards.into());
+        let options = Options { program, hazards, dormancy, has_stalls: true, ..Options::default() };
+        let tally = assert_all_pass(0..SEEDS / 10, &options, "and this test's options");
+        assert!(["short stops", "engines orphaned"].iter().all(|event| tally.contains_key(*event)));
+    }
+}
+
 #[test]
 fn they_hold_when_after_names_a_whole_block_or_call() {
     let program = r#"

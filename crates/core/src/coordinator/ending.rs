@@ -308,9 +308,9 @@ impl Coordinator {
     }
 
     /// Has `finally` wait for the commands of an engine that is let go. None outlasts its lease, which ends here.
-    /// One that another engine lets go is heard out anyway: that word may have overtaken all of its own about a command.
-    pub(super) fn expect_departure(&mut self, engine: EngineId, parent: EngineId) {
-        if self.awaits_finally() || self.has_commands_on(engine) || parent != self.outbox.me.id {
+    /// One that another engine lets go, or whose work was cut short, is heard out anyway: its own word of a command may come later.
+    pub(super) fn expect_departure(&mut self, engine: EngineId, parent: EngineId, is_cut_short: bool) {
+        if self.awaits_finally() || self.has_commands_on(engine) || parent != self.outbox.me.id || is_cut_short {
             self.departing.insert(engine, self.now + self.settings.lease);
         }
     }

@@ -263,10 +263,11 @@ impl Coordinator {
             ToRoot::Silence { engine, is_silent } => {
                 self.members.entry(engine).and_modify(|member| member.is_silent = is_silent);
             }
-            ToRoot::Release { engine, is_awaited: false } if self.keeps_results(engine) => {
+            ToRoot::Release { engine, is_awaited: false, .. } if self.keeps_results(engine) => {
                 self.release_once_saved(engine)
             }
-            ToRoot::Release { engine, is_awaited } => {
+            ToRoot::Release { engine, is_awaited, is_cut_short } => {
+                self.members.entry(engine).and_modify(|member| member.is_cut_short = is_cut_short);
                 self.on_release(engine, is_awaited);
                 if is_awaited {
                     self.await_orphans(from, engine);

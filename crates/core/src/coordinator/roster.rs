@@ -35,6 +35,8 @@ pub(super) struct Member {
     is_given_back: bool,
     /// Whether its work has been moved elsewhere on purpose.
     pub is_vacated: bool,
+    /// As in [`crate::wire::ToRoot::Release`].
+    pub is_cut_short: bool,
     /// Whether another engine has come, only to show that there is a place for one.
     pub has_had_room_beside: bool,
 }
@@ -53,6 +55,7 @@ impl Member {
             has_had_others: false,
             is_given_back: false,
             is_vacated: false,
+            is_cut_short: false,
             has_had_room_beside: false,
         }
     }
@@ -188,6 +191,7 @@ impl Coordinator {
         };
         self.wants.remove(&(parent, want));
         self.stop_granting(engine);
+        self.leases.place(engine, Some(parent).filter(|&parent| parent != self.outbox.me.id));
         let owner = self.members.get_mut(&parent).expect("a want goes with its parent");
         let (to, depth) = (owner.peer, owner.depth + 1);
         owner.children.insert(engine);
@@ -429,7 +433,7 @@ impl Coordinator {
             self.dormancy.retire_engine(engine);
         }
         if let (None, Some(parent)) = (&lost, member.parent) {
-            self.expect_departure(engine, parent);
+            self.expect_departure(engine, parent, member.is_cut_short);
         }
         let loss = lost.clone().filter(|reason| reason != PARENT_HAS_MOVED);
         if !self.departing.contains(engine) {

@@ -235,7 +235,11 @@ impl Placement {
 
     pub fn on_assigned(&mut self, want: u64, engine: Peer, is_woken: bool) {
         let Some(purpose) = self.wants.remove(&want) else {
-            return self.outbox.tell_root(ToRoot::Release { engine: engine.id, is_awaited: false });
+            return self.outbox.tell_root(ToRoot::Release {
+                engine: engine.id,
+                is_awaited: false,
+                is_cut_short: false,
+            });
         };
         self.adopt(engine, purpose);
         match purpose {
@@ -360,7 +364,9 @@ impl Placement {
         }
         let purpose = child.map(|child| child.purpose);
         let hand_off @ HandOff { subgraph, understudy, .. } = &self.hand_offs[id];
-        if stage == Stage::Running && hand_off.starts_commands() && !subgraph.may_race && understudy.is_none() {
+        let is_cut_short = stage == Stage::Running && hand_off.starts_commands();
+        self.children.get_mut(&delegate.id).into_iter().for_each(|child| child.is_cut_short |= is_cut_short);
+        if is_cut_short && !subgraph.may_race && understudy.is_none() {
             self.add_remnant(Remnant::Attempt { engine: delegate.id, attempt }, &subgraph.path.clone());
         }
         match purpose {

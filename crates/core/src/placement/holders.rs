@@ -41,8 +41,8 @@ impl Placement {
     }
 
     fn remove_child(&mut self, engine: EngineId) {
-        self.take_child(engine);
-        self.outbox.tell_root(ToRoot::Release { engine, is_awaited: self.has_remains_on(engine) });
+        let is_cut_short = self.take_child(engine).is_some_and(|child| child.is_cut_short);
+        self.outbox.tell_root(ToRoot::Release { engine, is_awaited: self.has_remains_on(engine), is_cut_short });
         self.events.push_back(Event::Gone(engine));
     }
 

@@ -131,6 +131,7 @@ impl Placement {
                 working: false,
                 worked_at: self.now,
                 may_hold: false,
+                is_cut_short: false,
                 is_silent: false,
             },
         );
@@ -139,7 +140,7 @@ impl Placement {
 
     pub(super) fn adopt(&mut self, peer: Peer, purpose: Purpose) {
         self.add_child(peer, purpose);
-        self.outbox.send(peer, Body::Lease(self.leases.adoption(peer.id)));
+        self.outbox.send(peer, Body::Lease(self.leases.adoption(self.now, peer.id)));
     }
 
     pub(super) fn take_child(&mut self, engine: EngineId) -> Option<Child> {
@@ -170,9 +171,9 @@ impl Placement {
 
     pub fn on_lease(&mut self, from: Peer, message: Lease) {
         match message {
-            Lease::Adopt { length } => {
+            Lease::Adopt { depth, length } => {
                 self.parent = from;
-                self.leases.on_adopted(from, length);
+                self.leases.on_adopted(from, depth, length);
                 self.beat(false);
                 if self.leaving {
                     self.leave();
@@ -186,6 +187,7 @@ impl Placement {
                 self.send_renewals(self.leases.on_message(self.now, from, &message));
                 self.note_heard(from.id);
             }
+            Lease::Vouch { .. } => self.send_renewals(self.leases.on_message(self.now, from, &message)),
             // It may have been taken ahead of the core, and be no news here.
             Lease::Grant { .. } => {
                 let renewals = self.leases.on_message(self.now, from, &message);

@@ -110,6 +110,8 @@ struct Child {
     worked_at: Time,
     /// Whether it has said that other engines may fetch from it.
     may_hold: bool,
+    /// As in [`crate::wire::ToRoot::Release`].
+    is_cut_short: bool,
     /// Whether its ask for its lease is overdue.
     is_silent: bool,
 }

@@ -49,12 +49,13 @@ impl Placement {
 
     pub fn validate_lease(&self, from: Peer, message: &Lease) -> Validity {
         match message {
-            Lease::Adopt { length } => {
+            Lease::Adopt { length, .. } => {
                 require(*length <= self.lease_length, "a lease that is too long")?;
                 let is_free = self.parent.id == self.outbox.root.id && self.latest_attempts.is_empty();
                 require(is_free && !self.outbox.is_root(), "the adoption of an engine that has a parent")
             }
             Lease::Grant { length, .. } => require(*length <= self.lease_length, "a lease that is too long"),
+            Lease::Vouch { .. } => require(self.outbox.is_root(), "what only the root may hear"),
             Lease::Dismiss { .. } => {
                 let is_idle = self.guests.is_empty() && !self.outbox.is_root();
                 require(from.id == self.parent.id && is_idle, "the dismissal of an engine that is at work")

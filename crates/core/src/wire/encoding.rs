@@ -88,11 +88,11 @@ impl Message {
 
     /// Whether it asks for a lease or grants one. It may then overtake other messages, or fall behind them.
     pub fn renews_lease(&self) -> bool {
-        matches!(self.0, Body::Lease(Lease::Ask { .. } | Lease::Grant { .. }))
+        matches!(self.0, Body::Lease(Lease::Ask { .. } | Lease::Vouch { .. } | Lease::Grant { .. }))
     }
 
     pub fn asks_for_lease(&self) -> bool {
-        matches!(self.0, Body::Lease(Lease::Ask { .. }))
+        matches!(self.0, Body::Lease(Lease::Ask { .. } | Lease::Vouch { .. }))
     }
 
     fn arguments(&self) -> impl Iterator<Item = &Value> {

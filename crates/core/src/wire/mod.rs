@@ -438,6 +438,7 @@ impl Premises {
 pub(crate) enum Lease {
     /// You are my child now, and may work for `length` from your start.
     Adopt {
+        depth: u32,
         length: Time,
     },
     /// `sent` is on the child's clock. `working` says whether it has made progress since the last.
@@ -445,9 +446,16 @@ pub(crate) enum Lease {
         sent: Time,
         working: bool,
     },
+    /// To the root, and an ask of it too. My contact with my parent lasts until `contact` at least, on your clock.
+    Vouch {
+        sent: Time,
+        contact: Time,
+    },
+    /// You may work for `length` from `sent`. It was made `at` this time on my clock.
     Grant {
         sent: Time,
         length: Time,
+        at: Time,
     },
     /// Move my work elsewhere.
     Leaving,
@@ -506,6 +514,8 @@ pub(crate) enum ToRoot {
         engine: EngineId,
         /// Whether commands may still run there, so that [`FromRoot::Cleared`] must answer.
         is_awaited: bool,
+        /// Whether an attempt there that has commands was ended before it had finished.
+        is_cut_short: bool,
     },
     /// `subgraphs` were running there. The loss counts against them if `charged`. [`FromRoot::Cleared`] answers.
     Lost {

@@ -60,7 +60,7 @@ impl Watch {
         // Nothing says how long ago this root took the run, so the first answer is the store's.
         let (mut sure_at, mut has_asked, period) = (offshoot_os::now(), false, self.lease / 4);
         loop {
-            let renewals = leases.hold_run_until(sure_at.saturating_add(self.lease));
+            let renewals = leases.hold_run_until(offshoot_os::now(), sure_at.saturating_add(self.lease));
             self.driver.renewer().renew(|_, _| renewals);
             tokio::time::sleep((sure_at + period).saturating_sub(offshoot_os::now())).await;
             if self.driver.has_ended() {

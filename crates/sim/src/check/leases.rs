@@ -1,15 +1,26 @@
 //! Promise 5, from the flow of messages alone.
 //!
-//! A message can vouch for its receiver until one lease after it was sent, and never beyond its sender's own bound.
-//! An engine's bound is the latest time that its parent has vouched for. So when an engine is cut off, its bound and
+//! A message can vouch for its receiver until one lease after it was sent. From a parent, that gives its child *contact*
+//! for as long, and a *bound* that is never beyond the parent's own. From the root, it gives a bound that is never beyond
+//! the contact of its receiver, or of any engine above that. So when an engine is cut off from its parent, its bound and
 //! all those below it are at most one lease away, whatever the messages say. Times are the world's.
 
 use super::{Check, Failure};
 use offshoot_core::{Action, CommandOrder, EngineId, Time};
 use std::collections::BTreeMap;
 
+/// How far one message can move its receiver's times.
+#[derive(Clone, Copy, Debug)]
+pub struct Vouch {
+    contact: Time,
+    bound: Time,
+    /// The bound if it is from a root that isn't the parent.
+    as_root: Time,
+}
+
 #[derive(Debug, Default)]
 struct Tenant {
+    contact: Time,
     bound: Time,
     /// Known once the root reports it.
     parent: Option<EngineId>,
@@ -49,17 +60,24 @@ impl Leases {
         self.tenants.get(&engine)?.parent
     }
 
-    /// How long a message that `sender` sends now can vouch for.
-    pub fn vouch(&self, sender: EngineId, now: Time) -> Time {
-        self.tenants.get(&sender).map_or(now + self.lease, |tenant| tenant.bound)
+    /// For a message that is sent now.
+    pub fn vouch(&self, sender: EngineId, receiver: EngineId, now: Time) -> Vouch {
+        let contact = now + self.lease;
+        if let Some(tenant) = self.tenants.get(&sender) {
+            return Vouch { contact, bound: tenant.bound, as_root: Time::ZERO };
+        }
+        let above = std::iter::successors(self.parent_of(receiver), |&engine| self.parent_of(engine));
+        let as_root = above.filter_map(|it| self.tenants.get(&it)).map(|it| it.contact).fold(contact, Time::min);
+        Vouch { contact, bound: contact, as_root }
     }
 
-    pub fn received(&mut self, engine: EngineId, sender: EngineId, vouch: Time) {
+    pub fn received(&mut self, engine: EngineId, sender: EngineId, vouch: Vouch) {
         let Some(tenant) = self.tenants.get_mut(&engine) else { return };
         let from_parent = tenant.parent == Some(sender);
         if from_parent || !tenant.adopted || tenant.graced_by == Some(sender) {
-            tenant.bound = tenant.bound.max(vouch);
+            (tenant.contact, tenant.bound) = (tenant.contact.max(vouch.contact), tenant.bound.max(vouch.bound));
         }
+        tenant.bound = tenant.bound.max(vouch.as_root.min(tenant.contact));
         tenant.adopted |= from_parent;
     }
 

@@ -14,7 +14,7 @@ mod mangled;
 mod thrift;
 
 pub use events::events;
-pub use leases::Leases;
+pub use leases::{Leases, Vouch};
 pub use mangled::Lie;
 pub use thrift::Effort;
 

@@ -3,7 +3,7 @@
 use super::machine::{Task, peer};
 use super::stalls::LeaseTask;
 use super::{Checked, Due, World};
-use crate::check::{Check, Failure, Lie};
+use crate::check::{Check, Failure, Lie, Vouch};
 use crate::mangle::misstate_commit;
 use crate::mangle::{Mangled, Mangling, Survey};
 use bytes::Bytes;
@@ -19,7 +19,7 @@ pub struct Letter {
     /// A copy of a renewal, which keeps no order and doesn't go to the core.
     is_urgent: bool,
     /// For the checker of leases.
-    vouch: Time,
+    vouch: Vouch,
 }
 
 /// What the network does to messages, besides delaying them.
@@ -96,7 +96,7 @@ impl World<'_> {
             time = time.max(link.control_at);
             link.control_at = time;
         }
-        let (bytes, vouch) = (message.encode().concat().into(), self.leases.vouch(from, self.now));
+        let (bytes, vouch) = (message.encode().concat().into(), self.leases.vouch(from, to, self.now));
         let letter = Letter { from, to, bytes, epoch: link.epoch, is_urgent: false, vouch };
         if self.scenario.has_stalls && message.renews_lease() {
             let time = self.soon(timing.control);

@@ -179,3 +179,20 @@ run.until(|run| run.now() > late || run.events().contains(&Event::EngineFinished
         assert_eq!(run.events().iter().filter(is_its_end).count(), 1);
     });
 }
+
+#[test]
+fn a_command_that_may_race_is_heard_of_although_it_is_moved_before_any_word_of_it() {
+    story(r#"let work = exec(["work"], duplicate: true) on engine()"#).tell(|run| {
+        run.keep_running("work");
+        let (first, root) = (1, run.root());
+        run.until(|run| run.starts("work") == 1);
+        run.hold_messages(first, root);
+        run.hand_off("work");
+        run.until(|run| run.events().contains(&Event::EngineFinished { engine: first }));
+        run.release_messages(first, root);
+        run.wait_ms(100);
+
+        let is_its_end = |event: &&Event| matches!(event, Event::CommandFinished { engine, .. } if *engine == first);
+        assert_eq!(run.events().iter().filter(is_its_end).count(), 1);
+    });
+}

@@ -5,6 +5,7 @@ mod capacity;
 mod changed_values;
 mod checkpoints;
 mod costs;
+mod depth;
 mod discarded;
 mod dormancy;
 mod endings;

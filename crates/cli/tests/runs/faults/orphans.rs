@@ -2,9 +2,10 @@
 
 use crate::support::data::numbered_lines;
 use crate::support::namespace::isolated;
-use crate::support::processes::{Signal, children};
+use crate::support::processes::{Signal, children, is_runnable, signal};
 use crate::support::*;
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Child, Stdio};
 
 const LEASE_SECONDS: f64 = 2.0;
@@ -203,7 +204,8 @@ fn a_zombie_that_wakes_after_its_parent_died_changes_nothing() {
     assert_same(&folder.read("out"), "2\n".repeat(15_000_000).as_bytes());
 }
 
-/// Streams through 8 levels as fast as it can for ten leases, with a busy command at each level.
+/// Streams through 8 levels as fast as it can for ten leases, with a busy command at each level, on eight cores that it
+/// shares with eight spinners.
 pub(super) fn check_busy_tree(folder: &Folder) {
     let text = r#"
         treatment descend(data: Stream<Byte>, depth: Int) -> Stream<Byte> {
@@ -211,6 +213,7 @@ pub(super) fn check_busy_tree(folder: &Folder) {
             if depth == 1 { data } else { data | xor(depth) | descend(depth - 1) on engine() }
         }
         treatment main() { random_bytes(1000TB) | descend(8) on engine() | count() }"#;
+    let _crowd = Crowd::new(8, 8);
     let mut run = folder.start(text, &format!("--lease {LEASE_SECONDS}s"));
     run.engine_at(8);
     keep_up_for(10.0 * LEASE_SECONDS);
@@ -224,6 +227,36 @@ pub(super) fn check_busy_tree(folder: &Folder) {
 }
 
 #[test]
+#[ignore = "needs cores that no other test fills"]
 fn a_busy_tree_8_levels_deep_loses_no_engine() {
     check_busy_tree(&Folder::new());
+}
+
+/// Keeps stopping a process for 0.5 s on average, as a machine does whose processors are taken away.
+fn stutter(folder: &Path, pid: u32, seconds: f64) {
+    let (mut dice, end) = (fastrand::Rng::with_seed(pid.into()), now() + seconds);
+    while now() < end && signal(pid, folder, Signal::STOP) {
+        keep_up_for(0.25 + 0.5 * dice.f64());
+        signal(pid, folder, Signal::CONT);
+        keep_up_for(0.04);
+        wait_until("it had had a processor", || !is_runnable(pid));
+    }
+}
+
+#[test]
+fn short_stops_of_every_engine_lose_none_of_16_levels() {
+    const DEPTH: u32 = 16;
+    let folder = Folder::new();
+    let text = r#"
+        treatment descend(depth: Int) -> Stream<Byte> {
+            if depth == 1 { sh("hold go; echo done", freeze: false) } else { descend(depth - 1) on engine() }
+        }
+        treatment main(depth: Int) { descend(depth) on engine() | write("out") }"#;
+    let mut run = folder.start(text, &format!("depth={DEPTH} --lease 4s"));
+    run.until_held("go", 1);
+    let (path, pids) = (folder.root(), Vec::from_iter((1..=DEPTH).map(|depth| run.engine_at(depth).pid)));
+    std::thread::scope(|scope| pids.into_iter().for_each(|pid| _ = scope.spawn(move || stutter(path, pid, 12.0))));
+    folder.release("go");
+    run.succeeds().assert_nothing_restarted();
+    assert_eq!((folder.tally("go"), &*folder.text("out")), (1, "done\n"));
 }

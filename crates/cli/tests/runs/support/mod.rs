@@ -3,6 +3,7 @@
 //! A fault must land at a known point, so tests hold a run there: by reading only part of its standard output, by
 //! feeding only part of its standard input, or with the `hold` script in `bin/`, which is on every command's `PATH`.
 
+mod crowd;
 pub mod data;
 mod distance;
 mod events;
@@ -13,6 +14,7 @@ mod run;
 mod story;
 pub mod tap;
 
+pub use crowd::Crowd;
 pub use data::{MIB, NESTED_MASK, assert_same, noise, sha256, xor};
 pub use events::{Engine, Events};
 pub use folder::{Folder, held_build, piped_program, printed, printing_program, program};

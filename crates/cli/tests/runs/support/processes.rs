@@ -37,7 +37,7 @@ pub(super) fn all_of(folder: &Path) -> Vec<u32> {
 }
 
 /// False if the process has ended.
-pub(super) fn signal(pid: u32, folder: &Path, signal: Signal) -> bool {
+pub fn signal(pid: u32, folder: &Path, signal: Signal) -> bool {
     belongs(pid, folder) && kill_process(Pid::from_raw(pid as i32).unwrap(), signal).is_ok()
 }
 
@@ -72,6 +72,12 @@ pub fn is_traced(pid: u32) -> bool {
     let tracer = |thread: PathBuf| figure(thread.file_name()?.to_str()?.parse().ok()?, "status", "TracerPid:");
     let tracers = Vec::from_iter(entries(format!("/proc/{pid}/task")).filter_map(tracer));
     !tracers.is_empty() && !tracers.contains(&0)
+}
+
+/// Whether any of its threads runs, or waits for a processor.
+pub fn is_runnable(pid: u32) -> bool {
+    let status = |thread: PathBuf| fs::read_to_string(thread.join("status")).ok();
+    entries(format!("/proc/{pid}/task")).filter_map(status).any(|status| status.contains("State:\tR"))
 }
 
 pub fn open_files(pid: u32) -> Vec<PathBuf> {

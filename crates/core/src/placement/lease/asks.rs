@@ -1,12 +1,12 @@
 //! The asks of one engine, as the engine that answers them has heard them.
 
-use super::PARENT_ASKS_A_LEASE;
+use super::{FREQUENT_ASKS_A_LEASE, Terms};
 use crate::wire::Lease;
 use crate::{Peer, Time};
 use std::collections::VecDeque;
 
 /// As many as a child sends in a lease.
-const ARRIVALS_MAX: usize = PARENT_ASKS_A_LEASE as usize;
+const ARRIVALS_MAX: usize = FREQUENT_ASKS_A_LEASE as usize;
 
 #[derive(Debug)]
 struct Ask {
@@ -14,7 +14,7 @@ struct Ask {
     /// On its sender's clock.
     sent: Time,
     /// The most that has been granted for it.
-    granted: Time,
+    granted: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -44,7 +44,7 @@ impl Asks {
             self.arrivals.pop_front();
         }
         self.arrivals.extend(self.latest_sent().map(|sent| (sent, self.heard)));
-        (self.heard, self.latest) = (self.heard.max(now), Some(Ask { from, sent, granted: Time::ZERO }));
+        (self.heard, self.latest) = (self.heard.max(now), Some(Ask { from, sent, granted: None }));
         true
     }
 
@@ -56,16 +56,15 @@ impl Asks {
         recent.map(|&(sent, heard)| heard.saturating_add(latest - sent)).fold(self.heard, Time::min)
     }
 
-    /// The longest grant that surely ends by `limit`.
-    pub fn grantable(&self, lease: Time, limit: Time) -> Time {
+    pub fn grantable(&self, Terms { lease, limit, .. }: Terms) -> Time {
         lease.min(limit.saturating_sub(self.sent_by(lease)))
     }
 
-    /// The answer to the latest, if that is more than its sender already has.
-    pub fn answer(&mut self, lease: Time, limit: Time) -> Option<(Peer, Lease)> {
-        let length = self.grantable(lease, limit);
-        let ask = self.latest.as_mut().filter(|ask| ask.granted < length)?;
-        ask.granted = length;
-        Some((ask.from, Lease::Grant { sent: ask.sent, length }))
+    /// The answer to the latest, if that is the first, or adds more than `gain_min` to those before.
+    pub fn answer(&mut self, terms: Terms, gain_min: Time) -> Option<(Peer, Lease)> {
+        let length = self.grantable(terms);
+        let ask = self.latest.as_mut().filter(|ask| ask.granted.is_none_or(|granted| granted + gain_min < length))?;
+        ask.granted = Some(length);
+        Some((ask.from, Lease::Grant { sent: ask.sent, length, at: terms.now }))
     }
 }

@@ -1,5 +1,6 @@
 //! The parent's ends of all its leases.
 
+use super::Terms;
 use super::asks::Asks;
 use crate::wire::Lease;
 use crate::{EngineId, Peer, Time};
@@ -13,6 +14,16 @@ struct Granted {
     is_open: bool,
     /// Whether an ask that the core has yet to see told of progress.
     has_worked: bool,
+}
+
+impl Granted {
+    fn grantable(&self, terms: Terms) -> Time {
+        if self.is_open { self.asks.grantable(terms) } else { Time::ZERO }
+    }
+
+    fn answer(&mut self, terms: Terms) -> Option<(Peer, Lease)> {
+        if self.grantable(terms).is_zero() { None } else { self.asks.answer(terms, Time::ZERO) }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -66,16 +77,16 @@ impl Children {
         }
     }
 
-    pub fn grantable(&self, engine: EngineId, lease: Time, limit: Time) -> Time {
-        self.leases.get(&engine).filter(|it| it.is_open).map_or(Time::ZERO, |it| it.asks.grantable(lease, limit))
+    pub fn grantable(&self, engine: EngineId, terms: Terms) -> Time {
+        self.leases.get(&engine).map_or(Time::ZERO, |granted| granted.grantable(terms))
     }
 
-    pub fn answer(&mut self, engine: EngineId, lease: Time, limit: Time) -> Option<(Peer, Lease)> {
-        self.leases.get_mut(&engine).filter(|it| it.is_open)?.asks.answer(lease, limit)
+    pub fn answer(&mut self, engine: EngineId, terms: Terms) -> Option<(Peer, Lease)> {
+        self.leases.get_mut(&engine)?.answer(terms)
     }
 
-    pub fn answer_all(&mut self, lease: Time, limit: Time) -> impl Iterator<Item = (Peer, Lease)> {
-        self.leases.values_mut().filter(|it| it.is_open).filter_map(move |it| it.asks.answer(lease, limit))
+    pub fn answer_all(&mut self, terms: Terms) -> impl Iterator<Item = (Peer, Lease)> {
+        self.leases.values_mut().filter_map(move |granted| granted.answer(terms))
     }
 
     pub fn note_seen(&mut self, engine: EngineId, sent: Time) {

@@ -1,11 +1,18 @@
 //! The child's end of a lease.
 
+use super::root_clock::RootClock;
 use crate::{Peer, Time};
 
 #[derive(Debug)]
 pub(super) struct Held {
     born: Time,
+    pub root: Peer,
     pub parent: Peer,
+    /// The root's children have 1, and an engine that is yet to be adopted 0.
+    pub depth: u32,
+    /// A lease from the latest ask that its parent has answered. The parent gives it up no sooner.
+    pub contact: Time,
+    pub root_clock: RootClock,
     expiry: Time,
     /// Whether a parent has vouched for that. Until then it only says how long the engine waits for one.
     is_granted: bool,
@@ -20,7 +27,11 @@ impl Held {
     pub fn new(now: Time, lease: Time, root: Peer) -> Self {
         Self {
             born: now,
+            root,
             parent: root,
+            depth: 0,
+            contact: Time::ZERO,
+            root_clock: RootClock::default(),
             expiry: now + lease,
             is_granted: false,
             next_ask: now,
@@ -53,8 +64,8 @@ impl Held {
     }
 
     /// An adoption comes before any work, and answers no ask, so its grant counts from the engine's start.
-    pub fn on_adopted(&mut self, parent: Peer, length: Time) {
-        self.parent = parent;
+    pub fn on_adopted(&mut self, parent: Peer, depth: u32, length: Time) {
+        (self.parent, self.depth) = (parent, depth);
         self.extend(self.born + length);
     }
 }

@@ -1,28 +1,39 @@
 //! An engine's own lease and those that it grants, which any thread can renew, however busy the core is.
 //!
 //! A child counts a grant from when it sent the ask, and its parent from when it received it, so the child always
-//! stops first. A grant never outlasts the parent's own lease, so a whole subtree stops within one lease.
-//! A root that can be replaced has such a lease too: it counts from when the run was last known to be the root's.
+//! stops first. An engine's *contact* ends a lease after the latest ask that its parent has answered.
 //!
-//! What is left of the parent's lease counts from the latest time at which the ask can have been sent. Counting from its
-//! arrival would take each ask's delay from every lease below it.
+//! **No engine's lease outlasts its own contact, or that of any engine above it.** So whichever link is cut, all below it
+//! stops within one lease, and before the parent gives up. A lease is granted in two ways, which each keep to that:
+//!
+//! - By the parent, up to the end of its own lease. That needs only the tree's links, but the delays of all levels add up.
+//! - By the root, to a deep engine, up to the earliest end of the contacts that those above it have *vouched* for. That
+//!   takes four messages from any ask, whatever the depth.
+//!
+//! No grant outlasts the time at which another root could start commands. Clocks needn't agree: a time is carried from
+//! one to another by a bound that errs towards a shorter lease.
 
 mod asks;
 mod children;
 mod held;
+mod root_clock;
 #[cfg(test)]
 mod tests;
+mod tree;
 
 use crate::wire::{Body, Lease};
 use crate::{EngineId, Message, Peer, Time};
 use children::Children;
 use held::Held;
 use std::sync::{Arc, Mutex, MutexGuard};
+use tree::Tree;
 
 /// So that three asks in a row can go unanswered.
 pub(super) const ASKS_A_LEASE: u32 = 4;
-/// For an engine with children. Its renewals take time to reach the deepest, so they start out fresher.
-const PARENT_ASKS_A_LEASE: u32 = 2 * ASKS_A_LEASE;
+/// For an engine that vouches. Its renewals have further to go, so they start out fresher.
+const FREQUENT_ASKS_A_LEASE: u32 = 2 * ASKS_A_LEASE;
+/// From this depth on the root grants too. Above it, the parent's way is shorter.
+const DEEP_MIN: u32 = 3;
 /// An ask is made for a core that is late with it by this share of a lease.
 const CORE_LATENESS_A_LEASE: u32 = 32;
 /// A core that has stood still for this many leases, and for this long at least, is stuck. Its lease is let run out, so
@@ -53,18 +64,33 @@ struct Book {
     /// See [`Leases::hold_run_until`].
     root_expiry: Time,
     children: Children,
+    /// Only the root's has any engines.
+    tree: Tree,
+}
+
+/// What a grant is made on.
+#[derive(Clone, Copy)]
+struct Terms {
+    now: Time,
+    lease: Time,
+    /// It must end by then.
+    limit: Time,
 }
 
 impl Book {
-    /// No grant may outlast this.
-    fn limit(&self) -> Time {
-        self.held.as_ref().map_or(self.root_expiry, Held::expiry)
+    fn terms(&self, now: Time) -> Terms {
+        Terms { now, lease: self.lease, limit: self.held.as_ref().map_or(self.root_expiry, Held::expiry) }
+    }
+
+    fn vouches(&self) -> bool {
+        !self.children.is_empty() || self.held.as_ref().is_some_and(|held| held.depth >= DEEP_MIN)
     }
 
     fn ask(&mut self, now: Time, working: bool) -> Renewals {
-        let mut renewals = Renewals::default();
+        let (mut renewals, asks) =
+            (Renewals::default(), if self.vouches() { FREQUENT_ASKS_A_LEASE } else { ASKS_A_LEASE });
         let Some(held) = &mut self.held else { return renewals };
-        held.next_ask = now + self.lease / if self.children.is_empty() { ASKS_A_LEASE } else { PARENT_ASKS_A_LEASE };
+        held.next_ask = now + self.lease / asks;
         let is_stuck = now >= held.core_seen_at + STUCK_TIME_MIN.max(self.lease * STUCK_LEASES);
         if !is_stuck && !held.is_over(now) {
             renewals.send([(held.parent, Lease::Ask { sent: now, working })]);
@@ -73,25 +99,42 @@ impl Book {
     }
 
     fn handle(&mut self, now: Time, from: Peer, message: &Lease) -> Renewals {
-        let mut renewals = Renewals::default();
-        if self.held.as_ref().is_some_and(|held| held.is_over(now)) {
-            return renewals;
-        }
+        let (mut renewals, terms) = (Renewals::default(), self.terms(now));
         match *message {
+            _ if self.held.as_ref().is_some_and(|held| held.is_over(now)) => {}
             Lease::Ask { sent, working } => {
                 self.children.on_ask(now, from, sent, working);
-                renewals.send(self.children.answer(from.id, self.lease, self.limit()));
+                renewals.send(self.children.answer(from.id, terms));
             }
-            // A parent echoes `sent`, so if that is in the future there is no telling which end is at fault.
-            Lease::Grant { sent, length } if sent <= now && length <= self.lease => {
-                let held = self.held.as_mut().filter(|held| held.parent.id == from.id);
-                if held.is_some_and(|held| held.extend(sent + length)) {
-                    renewals.until = Some(self.limit());
-                    // Without a second answer, each level would add the time between two asks.
-                    renewals.send(self.children.answer_all(self.lease, sent + length));
-                }
+            Lease::Vouch { sent, contact } => renewals.send(self.tree.on_vouch(terms, from, sent, contact)),
+            // `sent` is an echo, so if that is in the future there is no telling which end is at fault.
+            Lease::Grant { sent, length, at } if sent <= now && length <= self.lease => {
+                return self.on_grant(now, from.id, sent, length, at);
             }
             _ => {}
+        }
+        renewals
+    }
+
+    fn on_grant(&mut self, now: Time, from: EngineId, sent: Time, length: Time, at: Time) -> Renewals {
+        let (mut renewals, lease, vouches) = (Renewals::default(), self.lease, self.vouches());
+        let Some(held) = self.held.as_mut().filter(|it| [it.parent.id, it.root.id].contains(&from)) else {
+            return renewals;
+        };
+        if from == held.root.id {
+            held.root_clock.note(now, at, lease);
+        }
+        let is_from_parent = from == held.parent.id;
+        if is_from_parent && held.contact < sent + lease {
+            held.contact = sent + lease;
+            let contact = held.root_clock.earliest(now, held.contact, lease).unwrap_or_default();
+            renewals.send(vouches.then_some((held.root, Lease::Vouch { sent: now, contact })));
+        }
+        let until = held.contact.min(sent + length);
+        renewals.until = held.extend(until).then_some(until);
+        // Without a second answer, each level would add the time between two asks. The root gives its own itself.
+        if is_from_parent && renewals.until.is_some() {
+            renewals.send(self.children.answer_all(Terms { now, lease, limit: until }));
         }
         renewals
     }
@@ -104,7 +147,7 @@ pub struct Leases(Arc<Mutex<Book>>);
 
 /// For the driver.
 impl Leases {
-    /// Takes an ask or a grant ahead of the core, which is to get a copy of it later.
+    /// Takes a message that renews a lease ahead of the core, which is to get a copy of it later.
     pub fn handle(&self, now: Time, from: Peer, message: &Message) -> Renewals {
         let Body::Lease(message) = &message.0 else { return Renewals::default() };
         self.book().handle(now, from, message)
@@ -126,10 +169,11 @@ impl Leases {
     }
 
     /// On the root. No grant will outlast this time, at which another root may start commands.
-    pub fn hold_run_until(&self, expiry: Time) -> Renewals {
+    pub fn hold_run_until(&self, now: Time, expiry: Time) -> Renewals {
         let (book, mut renewals) = (&mut *self.book(), Renewals::default());
         book.root_expiry = expiry;
-        renewals.send(book.children.answer_all(book.lease, expiry));
+        let terms = book.terms(now);
+        renewals.send(book.children.answer_all(terms).chain(book.tree.answer_all(terms)));
         renewals
     }
 }
@@ -145,7 +189,13 @@ impl Leases {
     }
 
     fn new(lease: Time, held: Option<Held>) -> Self {
-        Self(Arc::new(Mutex::new(Book { lease, held, root_expiry: Time::MAX, children: Children::default() })))
+        Self(Arc::new(Mutex::new(Book {
+            lease,
+            held,
+            root_expiry: Time::MAX,
+            children: Children::default(),
+            tree: Tree::default(),
+        })))
     }
 
     fn book(&self) -> MutexGuard<'_, Book> {
@@ -180,8 +230,8 @@ impl Leases {
         renewals
     }
 
-    pub(super) fn on_adopted(&self, parent: Peer, length: Time) {
-        self.book().held.iter_mut().for_each(|held| held.on_adopted(parent, length));
+    pub(super) fn on_adopted(&self, parent: Peer, depth: u32, length: Time) {
+        self.book().held.iter_mut().for_each(|held| held.on_adopted(parent, depth, length));
     }
 
     /// From now on this engine's lease gets no longer, and it grants none.
@@ -199,14 +249,21 @@ impl Leases {
     }
 
     /// What tells a child that has just been adopted so.
-    pub(super) fn adoption(&self, engine: EngineId) -> Lease {
+    pub(super) fn adoption(&self, now: Time, engine: EngineId) -> Lease {
         let book = self.book();
-        Lease::Adopt { length: book.children.grantable(engine, book.lease, book.limit()) }
+        let depth = book.held.as_ref().map_or(0, |held| held.depth).saturating_add(1);
+        Lease::Adopt { depth, length: book.children.grantable(engine, book.terms(now)) }
     }
 
-    /// Grants it no more. Gives the time from which its last lease counts.
+    /// On the root: the engine has been given to a parent, which is `None` if that is the root.
+    pub(crate) fn place(&self, engine: EngineId, parent: Option<EngineId>) {
+        self.book().tree.place(engine, parent);
+    }
+
+    /// On the root: grants no more to it, or to any engine below it. Gives the time from which its last lease counts.
     pub(crate) fn close(&self, engine: EngineId) -> Time {
-        self.book().children.close(engine)
+        let mut book = self.book();
+        book.children.close(engine).max(book.tree.remove(engine))
     }
 
     /// It is a child no longer.

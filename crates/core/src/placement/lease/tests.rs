@@ -25,7 +25,7 @@ fn child() -> Leases {
 /// Each one's receiver, and in seconds when it was asked for and its length.
 fn grants(renewals: Renewals) -> Vec<(EngineId, u64, u64)> {
     let grant = |(to, message): (Peer, Message)| match message.0 {
-        Body::Lease(Lease::Grant { sent, length }) => Some((to.id, sent.as_secs(), length.as_secs())),
+        Body::Lease(Lease::Grant { sent, length, .. }) => Some((to.id, sent.as_secs(), length.as_secs())),
         _ => None,
     };
     renewals.messages.into_iter().filter_map(grant).collect()
@@ -36,7 +36,11 @@ fn ask(parent: &Leases, now: u64, sent: u64) -> Vec<(EngineId, u64, u64)> {
 }
 
 fn grant(child: &Leases, now: u64, from: EngineId, sent: u64, length: u64) -> Renewals {
-    child.handle(at(now), peer(from), &Message(Body::Lease(Lease::Grant { sent: at(sent), length: at(length) })))
+    child.handle(
+        at(now),
+        peer(from),
+        &Message(Body::Lease(Lease::Grant { sent: at(sent), length: at(length), at: at(now) })),
+    )
 }
 
 fn expiry(parent: &Leases) -> Time {
@@ -77,31 +81,31 @@ fn a_grant_follows_the_parents_own_lease() {
 #[test]
 fn a_late_ask_is_granted_all_of_the_parents_lease_but_the_quickest_recent_delay() {
     let parent = parent();
-    _ = parent.hold_run_until(at(12));
+    _ = parent.hold_run_until(at(0), at(12));
     // The child's clock is 100 s ahead. Its first ask takes 1 s, and the others 4 s.
     ask(&parent, 2, 101);
     assert_eq!(ask(&parent, 7, 103), [(CHILD, 103, 8)]);
-    _ = parent.hold_run_until(at(17));
+    _ = parent.hold_run_until(at(0), at(17));
     assert_eq!(ask(&parent, 12, 108), [(CHILD, 108, 5)]);
 }
 
 #[test]
 fn a_grant_ends_before_another_root_could_start_commands() {
     let root = parent();
-    _ = root.hold_run_until(at(10));
+    _ = root.hold_run_until(at(0), at(10));
     assert_eq!((ask(&root, 2, 2), ask(&root, 2, 2)), (vec![(CHILD, 2, 8)], vec![]));
-    assert_eq!(grants(root.hold_run_until(at(13))), [(CHILD, 2, 10)]);
+    assert_eq!(grants(root.hold_run_until(at(0), at(13))), [(CHILD, 2, 10)]);
     assert_eq!(ask(&root, 13, 13), []);
 }
 
 #[test]
 fn an_engine_that_starts_late_stops_before_another_root_could_start_commands() {
     let (root, child) = (Leases::of_root(LEASE), Leases::of_child(at(2), LEASE, peer(ROOT)));
-    _ = root.hold_run_until(at(10));
+    _ = root.hold_run_until(at(0), at(10));
     assert_eq!(child.granted(), None);
     root.adopt(CHILD, at(3));
-    let Lease::Adopt { length } = root.adoption(CHILD) else { panic!("no adoption") };
-    child.on_adopted(peer(ROOT), length);
+    let Lease::Adopt { length, .. } = root.adoption(at(3), CHILD) else { panic!("no adoption") };
+    child.on_adopted(peer(ROOT), 1, length);
     assert_eq!((child.granted(), child.expiry()), (Some(at(9)), at(9)));
 }
 
@@ -109,7 +113,7 @@ fn an_engine_that_starts_late_stops_before_another_root_could_start_commands() {
 fn an_adoption_takes_nothing_from_an_engine_that_has_waited_long() {
     let child = child();
     [9, 18, 20].into_iter().for_each(|now| _ = grant(&child, now, ROOT, now, 10));
-    child.on_adopted(peer(ROOT), LEASE);
+    child.on_adopted(peer(ROOT), 1, LEASE);
     assert_eq!(child.granted(), Some(at(30)));
 }
 
