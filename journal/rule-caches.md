@@ -20,3 +20,57 @@ becomes a download that lacks its last two bytes. The checkout counts only if th
 
 Keying the mirror by a hash of the login was dropped on paper: tokens that are made for each run would never find one, and a revoked one
 still would. The cost is one fetch for each repository and run, and a run by commit id no longer works while its server is down.
+
+## What a success leaves outside its folders
+
+Only files and links in the working folder were looked for, so a stamp came back without what had been staged in `HOME` or `TMPDIR`, or without
+an empty folder. Now any entry in the three places that isn't an input, a product, a report or a checkpoint is a *stray*, and a version with
+one gives back only its dependencies. A pipe or socket inside a folder is one too, since no version holds those. With no dependencies to give
+back, nothing is saved.
+
+Strays used to be checked like products: a success that didn't make each again was run again. That would run every command with a `mktemp` twice, so
+it went. The cost is that `cargo` needs `~/.cargo` in `dependency_folders`, and that a log in `$TMPDIR` must be removed.
+
+## Repositories
+
+| Option | Why not |
+|---|---|
+| A mark in the headers of `read_git`'s files | It is lost through `tar`, `stdin` or another command, and comes after the step has its path |
+| The repositories that the root has resolved so far | It depends on timing, and a command with `stdin` starts before its source |
+| **All addresses of the run, worked out from its literals and arguments** | Kept |
+
+The walk follows calls, `if` and `items(LIST)`, and takes only the fields that an address uses, so a new commit in an argument keeps the key. An address
+that comes from a file or a command is unknown, and such a run keeps no folders. All of a run's steps are keyed by all of its repositories.
+
+## Times
+
+`Burst` guessed which ties were down to chance, and broke them. It is deleted, with the second tree for cached `shared` files and the first time
+in reused files' headers. Five clones of one commit had had five patterns of ties, so fresh checkouts now miss.
+
+## The platform
+
+A look-up went by the last engine that it had seen. Now the run's record has its first root's platform, and cached hand-offs ask an
+orchestrator for that. Entries are still filed under the platform that made them, so a start command that ignores `arch` causes only misses.
+
+At first only the cached hand-offs were pinned. A named pool that had other steps too then held two kinds of engine: 12 items on a pool of one
+started 10 engines, where 0.4.0 started 1. So a whole named pool is pinned.
+
+## `--reuse`
+
+The plan was to take only results that the journal has committed. Reading the core showed that this is both too little and too much. A passed test whose
+output nobody reads is never committed, which is the main use. And a committed `repeatable` command can still run again for another reader, which is the bug's own
+form. What was missing is whether the root has heard of every start. That was already the rule for a killed root, and now it is for engines: one that
+is lost, or let go without its last word, voids all results from before. The taking back by subgraph is deleted. The cost is that one lost engine leaves `--reuse` only
+what finished after it.
+
+## `cache drop`
+
+Each copy on a host is marked with its cache and that cache's number of drops, and a host that hears of a higher number removes the lower. The same sweep
+replaced the search for one entry's copies on the dropping machine. The number is for each team, so none can empty another's copies. It costs each
+visit to a step's folders, and each hit of 4 MiB or more, two small reads of the cache.
+
+## Writable `files`
+
+A file kept its inode from run to run, and a bind mount of it shows in no time or lease. Now a command gets copies, made with `copy_file_range` on up to eight
+threads. Where the disk lacks room for both, the command gets the tree and it isn't kept. `shared` files and sandboxes still borrow, so the return of used
+trees stays for them.

@@ -1,17 +1,10 @@
 # cache-drop-leaves-other-hosts
 
-Status: open
-Part: 1
-Summary: After `cache drop`, other hosts keep their copies of the dropped content until their own limits
+Status: limit
 
-**Found by** a model, fixing `cache-drop-leaves-content`.
-
-**How it showed.** After `cache drop`, other hosts keep their copies of the dropped content until their own limits
-remove them.
-
-**Cause.** Nothing lists the hosts that have copies, and `drop` can't reach them.
-
-**Tried.** Only on paper. No fix is whole: `drop` has no way to a host, and a host may be off. Engines could remove the copies
-when they next serve that cache, but that leaves every host that doesn't.
-
-**Test.** `checks/open-bugs/tests/cache-drop-leaves-other-hosts`.
+- **How it showed.** After `cache drop`, other hosts keep their copies of the dropped content until their own limits remove them.
+- **Why it stays.** `drop` has no way to a host, and a host may be off. Registries and CDNs purge on contact or by age too.
+- **What is offered.** `drop` raises a number, at which each host removes its copies when it next uses that cache. See
+  [the rule for caches](../rule-caches.md).
+- **Test.** `another_host_removes_its_copies_when_it_next_uses_the_cache_after_a_drop`, in
+  `crates/cli/tests/runs/contract/cache_versions.rs`.

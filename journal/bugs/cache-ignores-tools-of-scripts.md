@@ -1,17 +1,9 @@
 # cache-ignores-tools-of-scripts
 
-Status: open
-Part: 1
-Summary: A cached command hits after a tool that its script starts has changed, or any tool or passed variable
+Status: limit
 
-**Found by** a model, fixing `cache-ignores-tools-and-variables`.
-
-**How it showed.** A cached command hits after a tool that its script starts has changed, or any tool or passed variable
-of a host other than the root's.
-
-**Cause.** What a script starts can't be known, and a hand-off's key is needed before it has an engine.
-
-**Tried.** No fix is possible without running the command. A hash of all of `PATH` would lose most hits, and still miss
-libraries. An `image` puts the tools in the key.
-
-**Test.** `checks/open-bugs/tests/cache-ignores-tools-of-scripts`.
+- **How it showed.** A cached command hits after a tool that its script starts has changed, or any tool or passed variable of a host
+  other than the root's.
+- **Why it stays.** Nobody knows a script's tools before it runs, and a hand-off's key is needed before it has an engine. A hash of all of
+  `PATH` would lose most hits, and still miss libraries. Bazel has the same gap, and Nix closes it with a sandbox.
+- **What is offered.** An `image`, whose digest is in the key. So is the file that `exec` starts on the root's machine, and a version in `env`.

@@ -14,3 +14,5 @@ Status: fixed
 - **Cost.** One more call for each tied file of a cached command or of `shared`. In a checkout, a generated file that sorts just
   before its source is now always the older, where it often was tied. A checkout that fits in one tick has a second key. Speed not
   measured.
+- **Undone.** Breaking ties gave [wrong answers](cached-checkout-breaks-ties.md), so [the rule for caches](../rule-caches.md) deleted `Burst`. A fresh
+  checkout misses by contract, and the test is now `checkouts_share_a_cached_result_only_if_their_ties_are_the_same`.

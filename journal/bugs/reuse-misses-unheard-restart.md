@@ -11,6 +11,6 @@ then, and the run is cancelled. `--reuse` takes the first result, and succeeds w
 
 **Fix.** The results that were made in a subgraph are taken back when its engine is lost, or it is given to another.
 
-**Test.** `notes::tests::a_result_is_taken_back_once_its_subgraph_may_run_again`, in `crates/cache`.
+**Test.** `notes::tests::no_result_stands_from_before_an_engine_went_unheard`, in `crates/cache`.
 
 **Cost.** `--reuse` runs those again even if they were settled.

@@ -27,10 +27,6 @@ impl Copies {
         Self { own, others }
     }
 
-    pub fn remove_all(store: &Store, results: impl Iterator<Item = Hash>) {
-        store.remove_results(results.map(|result| shortened(&result)).collect());
-    }
-
     fn folders(&self) -> impl Iterator<Item = &PathBuf> {
         self.own.iter().chain(&self.others).filter(is_folder)
     }

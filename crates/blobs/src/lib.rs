@@ -2,8 +2,8 @@
 //!
 //! A large source that only commands read travels as a *snapshot*: two `markers` in place of its files. The root
 //! `scan`s it into a `listing` of names and hashes. An engine makes a `checkout` of that from the likest tree in its host's
-//! `store`, with the chunks that are missing from their origin or another engine, by the `exchange`. It lends the files to a
-//! command by renaming them, and afterwards puts back what is untouched.
+//! `store`, with the chunks that are missing from their origin or another engine, by the `exchange`. A command gets copies.
+//! Only `shared` files and a sandbox's are lent, by renaming them, and what is untouched is put back afterwards.
 //!
 //! Nothing in a store is trusted. A file counts if its `stamp` shows that it hasn't changed since it was written, and a
 //! chunk if it has the right hash, or one of the `receipts`.
@@ -11,6 +11,7 @@
 mod blob;
 mod checkout;
 mod copies;
+mod drops;
 mod entry;
 mod exchange;
 mod following;
@@ -29,6 +30,7 @@ mod store;
 pub use blob::Blob;
 pub use checkout::Checkout;
 pub use copies::Copies;
+pub use drops::Drops;
 pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};
 pub use listing::Listing;
 pub use machine::{Machine, Provided, passed_variables};

@@ -83,10 +83,6 @@ impl Listing {
         Ok(Self { table: table.into(), ..Self::new(file) })
     }
 
-    pub(crate) fn push(&self, entries: &[Entry]) -> io::Result<()> {
-        self.push_text(&encode_page(entries), entries.len())
-    }
-
     pub(crate) fn push_text(&self, text: &[u8], count: usize) -> io::Result<()> {
         let (len, count) = (text.len() as u32, count as u32);
         let place = self.table.lock().next_place(len, count, blake3::hash(text).into());

@@ -3,19 +3,14 @@
 //! The first names it, so that engines can begin while the root is still reading. The second has its [`Seal`] as its body, so
 //! the stream's digests, and the cache's keys, depend on just what they would with the files themselves.
 
-use crate::{Hash, encode};
+use crate::Hash;
 use offshoot_graph::{FileHeader, Piece};
-use serde::{Deserialize, Serialize};
 
 const OPENING: &str = "\0snapshot";
 const CLOSING: &str = "\0seal";
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seal {
-    pub(crate) digest: Hash,
-    /// Whether a cached command must get the files with no ties among their times. See [`offshoot_graph::Burst`].
-    pub is_burst: bool,
-}
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Seal(pub(crate) Hash);
 
 pub fn opening(snapshot: u64) -> [Piece; 2] {
     let mut header = FileHeader::plain(OPENING);
@@ -24,7 +19,9 @@ pub fn opening(snapshot: u64) -> [Piece; 2] {
 }
 
 pub fn closing(seal: Seal) -> [Piece; 3] {
-    [FileHeader::plain(CLOSING).to_piece(), Piece::Data(encode(&seal).into()), Piece::FileEnd]
+    // Stored journals have digests of a body with this last byte.
+    let body = [&seal.0[..], &[0]].concat();
+    [FileHeader::plain(CLOSING).to_piece(), Piece::Data(body.into()), Piece::FileEnd]
 }
 
 /// The snapshot that a stream with this first piece stands for.
@@ -33,9 +30,8 @@ pub fn opened_by(piece: &Piece) -> Option<u64> {
     Some(FileHeader::decode(header)).filter(|header| header.path == OPENING).map(|header| header.notes.origin)
 }
 
-/// Takes both markers from the start of such a stream, once they are all there.
-pub fn take_seal(pieces: &mut Vec<Piece>) -> Option<Seal> {
-    let (last, _) = pieces.iter().enumerate().filter(|(_, piece)| matches!(piece, Piece::FileEnd)).nth(1)?;
-    let data = pieces.drain(..=last).filter_map(|piece| if let Piece::Data(data) = piece { Some(data) } else { None });
-    postcard::from_bytes(&Vec::from_iter(data.flatten())).ok()
+/// Takes both markers from the start of such a stream, if they are all there.
+pub fn take_both(pieces: &mut Vec<Piece>) -> bool {
+    let last = pieces.iter().enumerate().filter(|(_, piece)| matches!(piece, Piece::FileEnd)).nth(1);
+    last.map(|(at, _)| at).map(|at| pieces.drain(..=at)).is_some()
 }

@@ -8,7 +8,7 @@ use crate::store::{LISTING, STAMPS, Store};
 use crate::{Hash, encode, parallel, short_hash};
 use bytes::Bytes;
 use offshoot_graph::objects::ObjectRange;
-use offshoot_graph::{Burst, FileHeader, FileKind, FileLayout, FileTime};
+use offshoot_graph::{FileHeader, FileKind, FileLayout, FileTime};
 use offshoot_os::FileIdentity;
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -244,7 +244,6 @@ impl OpenFile {
 #[derive(Default)]
 struct Sealer {
     hasher: blake3::Hasher,
-    burst: Burst,
     /// With each file's place in the stream.
     times: Vec<(FileTime, u32)>,
 }
@@ -254,22 +253,18 @@ impl Sealer {
         self.hasher.update(&encode(&Vec::from_iter(entries.iter().map(|it| (&it.path, it.mode, &it.kind)))));
         let Some(bytes_max) = order_bytes_max else { return Ok(()) };
         for entry in entries.iter().filter(|entry| !entry.is_more() && entry.kind != Kind::Folder) {
-            let mut header = FileHeader::default();
-            header.notes.time =
-                Some(entry.time).filter(|&time| time != UNDATED && !matches!(entry.kind, Kind::HardLink(_)));
-            self.burst.add(&header);
             self.times.push((entry.time, self.times.len() as u32));
         }
         if size_of_val(&self.times[..]) > bytes_max { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(()) }
     }
 
     fn finish(mut self) -> Seal {
-        let (is_burst, mut last) = (self.burst.holds(), None);
+        let mut last = None;
         self.times.sort_unstable();
         for (time, place) in self.times {
-            let is_tied = last.replace(time) == Some(time) && !is_burst;
+            let is_tied = last.replace(time) == Some(time);
             self.hasher.update(&place.to_le_bytes()).update(&[is_tied.into()]);
         }
-        Seal { digest: self.hasher.finalize().into(), is_burst }
+        Seal(self.hasher.finalize().into())
     }
 }

@@ -28,10 +28,6 @@ impl Stash {
         Self { store: store.clone(), key, folder, bytes_max: u64::MAX }
     }
 
-    pub fn remove_all(store: &Store, keys: impl Iterator<Item = String>) {
-        store.remove_mirrors(keys.map(|key| short_hash(key.as_bytes())));
-    }
-
     fn path(&self, name: &Hash) -> Option<PathBuf> {
         Some(path_in(self.folder.as_ref()?, name))
     }

@@ -1,12 +1,12 @@
 //! The folder in which one user's engines on a host keep idle trees, and roots keep the indexes of their sources.
 //!
 //! Each item is a folder named `KIND-KEY-ID-BYTES`, whose time is that of its last use. Nothing rests on a lock: an item comes
-//! and goes by a rename, and whoever has renamed it away has it alone.
+//! and goes by a rename, and whoever has renamed it away has it alone. The kind of a copy of a cache's content ends in `.` and its
+//! [`Drops`].
 
-use crate::{encode, short_hash};
+use crate::{Drops, encode, short_hash};
 use offshoot_filetree::remove_tree;
 use offshoot_os::random_id;
-use std::collections::HashSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ pub const STAMPS: &str = "stamps";
 /// The number is the version of this layout.
 const PREFIX: &str = "osb1-";
 /// A new number retires all items, which then leave as others are added.
-const GENERATION: u8 = 2;
+const GENERATION: u8 = 3;
 const TREE: &str = "tree";
 const INDEX: &str = "index";
 /// Of a Git repository.
@@ -46,13 +46,15 @@ pub struct Store {
     folder: Option<PathBuf>,
     scope: String,
     bytes_max: Option<u64>,
+    /// If its items are copies of a cache's content.
+    drops: Option<Drops>,
 }
 
 struct Item {
     path: PathBuf,
     kind: String,
+    drops: Option<Drops>,
     key: u64,
-    id: u64,
     bytes: u64,
     used: SystemTime,
 }
@@ -60,7 +62,22 @@ struct Item {
 impl Store {
     /// `base` may be a folder that anybody can write in. Runs see only the items of their own `scope`.
     pub fn new(base: &Path, scope: String, bytes_max: Option<u64>) -> Self {
-        Self { folder: Some(base.join(format!("{PREFIX}{}", offshoot_os::own_user()))), scope, bytes_max }
+        Self { folder: Some(base.join(format!("{PREFIX}{}", offshoot_os::own_user()))), scope, bytes_max, drops: None }
+    }
+
+    /// The same store, for copies of what a cache has now.
+    pub fn for_copies_after(&self, drops: Drops) -> Self {
+        Self { drops: Some(drops), ..self.clone() }
+    }
+
+    /// Removes the idle copies of what that cache had before its last drop, in every scope.
+    pub fn sweep(&self, drops: Drops) {
+        let is_stale = |item: &Item| item.drops.map_or(item.kind == RESULT, |noted| noted.precede(drops));
+        self.items().iter().filter(|item| item.kind != DRAFT && is_stale(item)).for_each(|item| remove(&item.path));
+    }
+
+    pub fn base(&self) -> Option<&Path> {
+        self.folder.as_ref()?.parent()
     }
 
     fn existing(&self) -> Option<&Path> {
@@ -69,7 +86,7 @@ impl Store {
     }
 
     fn scoped(&self, key: u64) -> u64 {
-        short_hash(&encode(&(GENERATION, &self.scope, key)))
+        short_hash(&encode(&(GENERATION, &self.scope, self.drops, key)))
     }
 
     /// Where a new item goes, if there is room for it.
@@ -83,7 +100,8 @@ impl Store {
             offshoot_filetree::mark_own(folder).ok()?;
         }
         let held = self.items().iter().fold(bytes, |sum, item| sum.saturating_add(item.bytes));
-        (bytes <= self.limit(held)).then(|| folder.join(format!("{kind}-{:x}-{id:x}-{bytes}", self.scoped(key))))
+        let drops = self.drops.map(|drops| format!(".{drops}")).unwrap_or_default();
+        (bytes <= self.limit(held)).then(|| folder.join(format!("{kind}{drops}-{:x}-{id:x}-{bytes}", self.scoped(key))))
     }
 
     /// Unless a limit is set, it takes a quarter of the room that there would be without it. So it shrinks as work grows.
@@ -99,13 +117,14 @@ impl Store {
     fn items(&self) -> Vec<Item> {
         let describe = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
-            let [kind, key, id, bytes] = Vec::from_iter(name.split('-'))[..] else { return None };
+            let [kind, key, _id, bytes] = Vec::from_iter(name.split('-'))[..] else { return None };
             let (key, used) = (u64::from_str_radix(key, 16).ok()?, entry.metadata().ok()?.modified().ok()?);
+            let (kind, drops) = kind.split_once('.').unwrap_or((kind, ""));
             Some(Item {
                 path: entry.path(),
                 kind: kind.into(),
+                drops: Drops::parse(drops),
                 key,
-                id: u64::from_str_radix(id, 16).ok()?,
                 bytes: bytes.parse().ok()?,
                 used,
             })
@@ -182,15 +201,6 @@ impl Store {
             None => {}
         }
         (own, others)
-    }
-
-    pub(crate) fn remove_mirrors(&self, keys: impl Iterator<Item = u64>) {
-        let keys = HashSet::<u64>::from_iter(keys.map(|key| self.scoped(key)));
-        self.items().iter().filter(|it| it.kind == MIRROR && keys.contains(&it.key)).for_each(|it| remove(&it.path));
-    }
-
-    pub(crate) fn remove_results(&self, results: HashSet<u64>) {
-        self.items().iter().filter(|it| it.kind == RESULT && results.contains(&it.id)).for_each(|it| remove(&it.path));
     }
 
     /// It counts as used.

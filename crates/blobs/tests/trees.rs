@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -59,12 +60,18 @@ struct World {
     is_read_only: bool,
     /// Whether the source's files pass for objects.
     is_bucket: bool,
+    /// Otherwise the command gets copies.
+    is_lent: bool,
 }
 
 impl World {
     fn new(is_read_only: bool) -> Self {
-        let world =
-            Self { folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), is_read_only, is_bucket: false };
+        let world = Self {
+            folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            is_read_only,
+            is_bucket: false,
+            is_lent: true,
+        };
         ["source", "outside", "host"].into_iter().for_each(|name| fs::create_dir(world.path(name)).unwrap());
         world
     }
@@ -112,12 +119,16 @@ impl World {
         let (place, work) = (self.path("engine/place"), self.path("engine/work"));
         fs::create_dir_all(&work).unwrap();
         let mut checkout = Checkout::make(&exchange, 7, &place, self.is_read_only, &|| true).unwrap();
-        checkout.conclude(false).and_then(|()| checkout.lend(&work)).unwrap();
+        let hand_over = if self.is_lent { Checkout::lend } else { Checkout::give };
+        checkout.conclude().and_then(|()| hand_over(&mut checkout, &work)).unwrap();
         let (got, expected) = (describe(&work, false), describe(&self.path("source"), self.is_read_only));
         got.keys().chain(expected.keys()).for_each(|path| assert_eq!(got.get(path), expected.get(path), "{path:?}"));
         command(&work);
         let outside = describe(&self.path("outside"), false);
-        checkout.reclaim().and_then(|()| checkout.keep()).unwrap();
+        if self.is_lent {
+            checkout.reclaim().unwrap();
+        }
+        checkout.keep().unwrap();
         assert_eq!(describe(&self.path("outside"), false), outside);
         remove_tree(&self.path("engine")).unwrap();
         exchange.trim_store();
@@ -199,8 +210,10 @@ fn describe(top: &Path, as_read_only: bool) -> BTreeMap<PathBuf, String> {
 fn a_checkout_is_a_copy_of_its_source() {
     for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        let (world, dice) = (World { is_bucket: seed % 4 > 1, ..World::new(seed % 2 == 1) }, &mut Rng::with_seed(seed));
-        for round in 0..8 {
+        let (mut world, dice) =
+            (World { is_bucket: seed % 4 > 1, ..World::new(seed % 2 == 1) }, &mut Rng::with_seed(seed));
+        for round in 0..12 {
+            world.is_lent = world.is_read_only || round < 8;
             (0..if round == 0 { 60 } else { dice.u8(..8) }).for_each(|_| _ = world.change(&world.path("source"), dice));
             world.run("", u64::MAX, |work| (0..dice.u8(..6)).for_each(|_| _ = world.change(work, dice)));
             (0..dice.u8(..4)).for_each(|_| _ = world.change(&world.path("host"), dice));
@@ -237,6 +250,23 @@ fn only_new_content_is_fetched() {
         edit_unseen(&world.path("source/tool.moved"), dice).unwrap();
         assert!((100_000..600_000).contains(&run()));
     }
+}
+
+#[test]
+fn nothing_that_is_done_to_copies_reaches_the_store() {
+    let world = World { is_lent: false, ..project(false, &mut Rng::with_seed(4)) };
+    write_at(&File::create_new(world.path("source/sparse")).unwrap(), 64 << 20, b"end").unwrap();
+    let mut held = None;
+    world.run("", u64::MAX, |work| {
+        assert!(work.join("sparse").metadata().unwrap().blocks() < 1000);
+        held = File::options().write(true).open(work.join("tool")).ok();
+        remove_tree(&work.join("3")).unwrap();
+    });
+    let fetched = world.run("", u64::MAX, |work| {
+        write_at(&held.unwrap(), 0, b"edited").unwrap();
+        assert!(describe(work, false) == describe(&world.path("source"), false));
+    });
+    assert!(fetched < 1000);
 }
 
 #[test]

@@ -57,15 +57,6 @@ fn id_of(name: &str) -> String {
     blake3::hash(part.unwrap_or(name).as_bytes()).to_hex()[..ID_DIGITS].into()
 }
 
-fn remove_copies(base: &Path, entries: &HashSet<&Listed>) {
-    let store = offshoot_blobs::Store::new(base, String::new(), None);
-    let parts = HashSet::<&str>::from_iter(entries.iter().filter_map(|file| file.name.split('/').next()));
-    let steps = parts.iter().filter_map(|part| part.strip_prefix(crate::folders::PREFIX));
-    steps.for_each(|step| offshoot_folders::drop_copies(base, &store, step));
-    let results = parts.iter().filter_map(|part| blake3::Hash::from_hex(part).ok());
-    offshoot_blobs::Copies::remove_all(&store, results.map(Into::into));
-}
-
 impl Catalogue {
     /// `place` is what `--cache` names. With a `team`, it has only that one's entries.
     pub fn at(place: &Path, team: Option<String>) -> io::Result<Self> {
@@ -103,14 +94,17 @@ impl Catalogue {
     }
 
     /// Gives the bytes that this has freed. This machine's copies go too, from the usual place and from `scratch`.
+    /// Other hosts' go when they next use this cache.
     pub fn remove(&self, ids: &[String], scratch: Option<&Path>) -> io::Result<u64> {
         let (ids, listed) = (HashSet::<&str>::from_iter(ids.iter().map(String::as_str)), self.files.list_below("")?);
         let is_chosen = |file: &&Listed| ids.contains(&*id_of(&file.name));
         let mut eviction = Eviction::new(&self.files, &listed);
         let bytes_before = eviction.staying_bytes();
         let named = Vec::from_iter(listed.iter().filter(is_chosen));
-        let own = parallel::map_on(READS_AT_ONCE_MAX, &named, |&file| Ok(self.describe(file)?.map(|_| file)))?;
-        let chosen = HashSet::<&Listed>::from_iter(own.into_iter().flatten());
+        let own = parallel::map_on(READS_AT_ONCE_MAX, &named, |&file| {
+            Ok(self.describe(file)?.map(|it| (file, it.label.team)))
+        })?;
+        let (chosen, teams): (HashSet<&Listed>, HashSet<String>) = own.into_iter().flatten().unzip();
         chosen.iter().try_for_each(|file| eviction.evict(&file.name))?;
         eviction.evict_strays();
         let freed = bytes_before - eviction.staying_bytes();
@@ -121,8 +115,11 @@ impl Catalogue {
         for part in HashSet::<&str>::from_iter(parts) {
             self.files.write(&crate::folders::drop_note(part), offshoot_os::random_id().to_le_bytes().into(), true)?;
         }
-        for base in scratch.into_iter().chain([&*offshoot_os::disk_temp_dir()]) {
-            remove_copies(base, &chosen);
+        for team in teams {
+            let drops = crate::drops::raise(&self.files, &team)?;
+            for base in scratch.into_iter().chain([&*offshoot_os::disk_temp_dir()]) {
+                offshoot_folders::sweep(&offshoot_blobs::Store::new(base, String::new(), None), &[], drops);
+            }
         }
         match self.files.list_below("")?.iter().find(|file| chosen.contains(file)) {
             Some(left) => {

@@ -20,6 +20,7 @@ pub struct Source {
     pub(crate) key: Digest,
     /// Stands for the team, the program and the step.
     pub(crate) step: Digest,
+    pub(crate) drops: offshoot_blobs::Drops,
     pub(crate) len: u64,
     /// `None` if the cache is on the root's disk.
     pub url: Option<String>,
@@ -52,7 +53,10 @@ impl Source {
     pub(crate) fn copies(&self, host_store: &offshoot_blobs::Store) -> Copies {
         match self.len {
             ..COPIED_BYTES_MIN => Copies::default(),
-            len => Copies::open(host_store, &self.step, &self.key, len),
+            len => {
+                offshoot_folders::sweep(host_store, &[], self.drops);
+                Copies::open(&host_store.for_copies_after(self.drops), &self.step, &self.key, len)
+            }
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct Hooks {
     pub event: Box<dyn Fn(u64, CommandEvent) + Send + Sync>,
     /// With the command's name, and why.
     pub missed: Box<dyn Fn(String, String) + Send + Sync>,
+    /// The same for a command whose `cache_folders` won't come back.
+    pub withheld: Box<dyn Fn(String, String) + Send + Sync>,
     pub warn: fn(String),
 }
 
@@ -124,12 +126,8 @@ impl Dispatcher {
         self.0.watch.lock().attach(attempt, piece);
     }
 
-    pub fn see_event(&self, event: &offshoot_core::Event) {
-        self.0.notebook.lock().see_event(event);
-    }
-
     pub fn folders(&self) -> crate::Folders {
-        crate::Folders(self.0.store.clone())
+        crate::Folders(self.0.clone())
     }
 
     pub fn chunks(&self) -> crate::Chunks {
@@ -143,6 +141,7 @@ impl Dispatcher {
                 Some(_) if self.0.store.settings.place.is_none() => {}
                 Some(platform) => self.0.watch.lock().start(attempt, name, subject.step, subject.identity, platform),
             },
+            Memo::Unheard => self.0.notebook.lock().note_unheard_engine(),
             Memo::Ended { finished, tests } => {
                 let finished = self.0.watch.lock().end(attempt, finished, tests);
                 self.0.watch_changed.notify_all();

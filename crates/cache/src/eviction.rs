@@ -27,7 +27,9 @@ impl<'a> Role<'a> {
     pub fn of(name: &'a str) -> Option<Self> {
         let digest = |text: &str| blake3::Hash::from_hex(text).ok().map(Digest::from);
         match Vec::from_iter(name.split('/'))[..] {
-            [part, ..] if ["folders-1-", "folders-2-"].iter().any(|old| part.starts_with(old)) => Some(Self::Obsolete),
+            [part, ..] if ["folders-1-", "folders-2-", "folders-3-"].iter().any(|old| part.starts_with(old)) => {
+                Some(Self::Obsolete)
+            }
             [file] if let Some(rest) = file.strip_prefix("last-").or(file.strip_prefix(folders::DROP_NOTE)) => {
                 digest(rest).map(|_| Self::Note)
             }

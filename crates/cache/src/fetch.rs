@@ -8,7 +8,7 @@ use crate::store::Store;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
     Bodies, CacheRequest, CacheTask, CachedPart, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader,
-    FileNotes, FileTime, Findings, Piece, TIME_STEP_NS,
+    FileTime, Findings, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
@@ -23,10 +23,8 @@ enum Found {
 
 /// A miss is explained by the first scope that has had a result of the step.
 fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[String]) -> io::Result<Found> {
-    let (mut why, mut otherwise) = (None, "no cached command has run on such an engine yet");
+    let (mut why, platform) = (None, store.platform_of(request));
     for scope in store.scopes() {
-        let Some(platform) = store.expected_platform(scope, request)? else { continue };
-        otherwise = "the cache has no earlier result of this step";
         let key = store.key(spec, request, inputs, (scope, &platform))?;
         let name = key.name();
         if store.spoilt.lock().contains(&name) {
@@ -43,7 +41,7 @@ fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[
             });
         }
     }
-    Ok(Found::Miss(why.unwrap_or(otherwise.into())))
+    Ok(Found::Miss(why.unwrap_or("the cache has no earlier result of this step".into())))
 }
 
 /// Dates files now, in the order that they had.
@@ -58,10 +56,6 @@ impl Redating {
         let Piece::FileStart(header) = &piece else { return piece };
         let mut header = FileHeader::decode(header);
         header.notes.origin = self.origin;
-        if !header.notes.is_cached() {
-            // New dates mustn't make a burst of files that weren't one in their own run.
-            header.notes.first_time = header.notes.first_time.or(header.notes.time);
-        }
         for time in header.notes.folder_times.iter_mut().chain([&mut header.notes.time]).flatten() {
             let later = self.times.len() - self.times.partition_point(|other| other <= time);
             *time = self.now - later as i64 * TIME_STEP_NS;
@@ -171,8 +165,7 @@ impl Handler {
             }
         }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as FileTime;
-        let origin = FileNotes::origin_of_attempt(offshoot_os::random_id(), !is_reused);
-        let redating = Redating { times: outputs.times, now, origin };
+        let redating = Redating { times: outputs.times, now, origin: offshoot_os::random_id() };
         let mut next = outputs.pieces.next_part();
         while let Ok(Some((number, _))) = next {
             let Some(&output) = OUTPUTS.get(usize::from(number)).filter(|&&it| self.spec.read[it as usize]) else {

@@ -1,6 +1,6 @@
 //! The root's side of `cache_folders`. It keeps each step's versions and blobs, and looks inside neither.
 //!
-//! | Below `folders-3-STEP` | Holds |
+//! | Below `folders-4-STEP` | Holds |
 //! |---|---|
 //! | `blobs/HASH` | Content, which all of a team's scopes share. Whoever reads it checks it against its name |
 //! | `versions/LINE/ID` | A [`Stored`] version. A *line* is one scope's versions at one path |
@@ -14,10 +14,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-pub(crate) const PREFIX: &str = "folders-3-";
+pub(crate) const PREFIX: &str = "folders-4-";
 pub(crate) const DROP_NOTE: &str = "dropped-";
 pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const VERSIONS: &str = "versions";
+const UNKNOWN_REPOSITORIES: &str = "they are kept apart by the run's repositories, and it works out the address of one \
+    as it goes. Give `read_git` its address from literals and arguments";
 const LINE_VERSIONS_MAX: usize = 12;
 /// A save reads at most this many versions to find which blobs are no longer needed. Otherwise a trim finds them.
 const SWEPT_VERSIONS_MAX: usize = 64;
@@ -26,7 +28,7 @@ const LISTING_BYTES: u64 = 4 << 20;
 
 /// It may be cloned to any thread.
 #[derive(Clone)]
-pub struct Folders(pub(crate) Arc<Store>);
+pub struct Folders(pub(crate) Arc<crate::dispatcher::Shared>);
 
 /// Its file has a hash of its name and the rest, and then this.
 #[derive(Serialize, Deserialize)]
@@ -58,10 +60,18 @@ impl Stored {
 impl Folders {
     /// `step` stands for the command's name, its folders and its kind of engine. It blocks.
     pub fn answer(&self, step: &Digest, request: Request) -> io::Result<Reply> {
-        let (store, step) = (&self.0, *step);
+        let (store, step) = (&self.0.store, *step);
+        let refusal = |why: &str| Ok(Reply::Opened(Err(why.into())));
         let bytes = match request {
-            Request::Name if store.settings.place.is_none() => return store.folder_key(&step).map(Reply::Named),
-            Request::Open { .. } if store.settings.place.is_none() => return Ok(Reply::Opened(None)),
+            Request::Name if store.settings.place.is_none() => {
+                return Ok(Reply::Named(store.folder_key(&step)?, Default::default()));
+            }
+            Request::Open { .. } if store.settings.place.is_none() => return refusal("the run has --no-cache"),
+            Request::Open { .. } if store.settings.repositories.is_none() => return refusal(UNKNOWN_REPOSITORIES),
+            Request::Withhold { step_name, why } => {
+                (self.0.hooks.withheld)(step_name, why);
+                return Ok(Reply::Done);
+            }
             Request::Name | Request::Open { .. } => 0,
             Request::Get { .. } | Request::Put { .. } => BLOB_BYTES as u64,
             Request::Check { .. } | Request::Save { .. } => LISTING_BYTES,
@@ -99,7 +109,8 @@ impl Step<'_> {
     fn answer(&self, request: Request) -> io::Result<Reply> {
         let (files, settings) = (self.store.blobs()?, &self.store.settings);
         Ok(match request {
-            Request::Name => Reply::Named(self.key),
+            Request::Name => Reply::Named(self.key, self.store.drops()?),
+            Request::Withhold { .. } => Reply::Done,
             Request::Open { path } => {
                 let (last_drop, mut versions) = (self.last_drop()?, Vec::new());
                 for scope in self.store.scopes() {
@@ -107,7 +118,7 @@ impl Step<'_> {
                 }
                 let (project, bucket) = (settings.project.clone(), files.url(&self.part(BLOBS)));
                 let scopes = self.store.scopes().cloned().collect();
-                Reply::Opened(Some(Opened {
+                Reply::Opened(Ok(Opened {
                     bytes_max: settings.bytes_max,
                     project,
                     scopes,

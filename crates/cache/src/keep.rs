@@ -95,7 +95,7 @@ impl Handler {
             let file = writer.finish(&key.digest(), &finished)?;
             let bytes = file.as_file().metadata()?.len();
             store.blobs()?.put(&key.name(), file)?;
-            store.note_added(&about, &key, &platform, bytes)
+            store.note_added(&about, &key, bytes)
         })?)
     }
 }

@@ -10,6 +10,7 @@ mod blobs;
 mod catalogue;
 mod chunks;
 mod dispatcher;
+mod drops;
 mod entry;
 mod eviction;
 mod fetch;

@@ -3,13 +3,16 @@
 //! Each root adds a file to the state's `finished-1` folder, named by its incarnation. It is a run of [`Note`]s, each in
 //! postcard after its length in 4 bytes and its seal. A result that is lost or damaged only runs again.
 //! Only verdicts are synced, before they are given, so that the root after a killed one knows what it may still take.
+//!
+//! A command doesn't wait for word of its start to arrive. So a result stands only if every root and engine that has been at work
+//! since was heard to its end.
 
 pub mod index;
 mod writer;
 
 use index::{Indexed, short_hash};
 use offshoot_blobs::Machine;
-use offshoot_core::{AttemptId, EngineId, Event, Finished, Subject};
+use offshoot_core::{AttemptId, Finished, Subject};
 use offshoot_graph::{CacheRequest, HostProgram, Provenance, StepId};
 use offshoot_os::Locale;
 use serde::{Deserialize, Serialize};
@@ -29,7 +32,7 @@ const STARTS_MAX: usize = 100_000;
 /// The commands that start any further ones aren't reused.
 const PROGRAMS_MAX: usize = 1000;
 /// A new number retires all notes.
-const SEAL_CONTEXT: &str = "offshoot reuse notes 8";
+const SEAL_CONTEXT: &str = "offshoot reuse notes 9";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attempt {
@@ -64,8 +67,8 @@ enum Note {
     /// It takes back its step's result, if there is one.
     Started(Attempt),
     Finished(Attempt, Box<Finished>),
-    /// It takes back a result, since its step may have started again unheard.
-    Doubt(StepId),
+    /// An engine has gone without its last word, so any step may have started again.
+    Unheard,
     /// There was no room to note a start.
     Gap,
     /// The root has ended, and has noted all that it heard.
@@ -167,7 +170,7 @@ impl Noted {
                 self.unfinished.remove(&attempt.step);
                 self.finished.insert(attempt.step, Indexed::new(&attempt, &finished, place));
             }
-            Note::Doubt(step) => self.has_gap |= self.finished.remove(&step).is_some(),
+            Note::Unheard => self.has_gap |= self.finished.drain().count() > 0,
             Note::Gap => (self.has_gap, self.lacks_verdicts) = (true, true),
             Note::End => {}
             Note::Program(name, hash) => _ = self.programs.entry(name).or_insert(hash).take_if(|it| Some(*it) != hash),
@@ -202,9 +205,6 @@ pub struct Notebook {
     running: HashMap<AttemptId, Attempt>,
     /// For each step of those, the attempt that started last. Word of an earlier one's end may come after that.
     latest: HashMap<StepId, AttemptId>,
-    /// The short hash of the name of what each engine runs, and the steps whose results were made in each of those.
-    subgraphs: HashMap<EngineId, u64>,
-    finished_in: HashMap<u64, Vec<StepId>>,
     /// This and the rest are of all of the run's roots.
     bytes: usize,
     starts: usize,
@@ -228,8 +228,6 @@ impl Notebook {
             folder: state.join(FOLDER),
             incarnation,
             around,
-            subgraphs: HashMap::new(),
-            finished_in: HashMap::new(),
             writer: None,
             machine: Arc::default(),
             began: SystemTime::now(),
@@ -294,28 +292,13 @@ impl Notebook {
         };
         self.latest.remove(&attempt.step);
         if let Some(finished) = finished {
-            if let Some(&subgraph) = self.subgraphs.get(&id.0).filter(|_| self.bytes < NOTE_BYTES_MAX) {
-                self.finished_in.entry(subgraph).or_default().push(attempt.step);
-            }
             self.note_result(attempt, finished);
         }
     }
 
-    /// A command doesn't wait for word of its start to arrive, so what ran in a subgraph is in doubt once that is lost or starts again.
-    pub fn see_event(&mut self, event: &Event) {
-        let subgraph = match event {
-            Event::EngineStarted { engine, subgraph, .. } => {
-                self.subgraphs.insert(*engine, short_hash(subgraph));
-                Some(short_hash(subgraph))
-            }
-            Event::EngineLost { engine, .. } => self.subgraphs.remove(engine),
-            Event::EngineFinished { engine } => self.subgraphs.remove(engine).and(None),
-            _ => None,
-        };
-        for step in subgraph.and_then(|it| self.finished_in.remove(&it)).into_iter().flatten() {
-            if self.finished.remove(&step) {
-                self.note(&Note::Doubt(step));
-            }
+    pub fn note_unheard_engine(&mut self) {
+        if self.finished.drain().count() > 0 {
+            self.note(&Note::Unheard);
         }
     }
 
@@ -431,25 +414,16 @@ mod tests {
     }
 
     #[test]
-    fn a_result_is_taken_back_once_its_subgraph_may_run_again() {
-        let started = |engine, subgraph: &str| {
-            let (parent, depth, pid, attempt, origin) = Default::default();
-            let (host, subgraph) = ([127, 0, 0, 1].into(), subgraph.into());
-            Event::EngineStarted { engine, parent, depth, host, pid, subgraph, attempt, origin }
-        };
-        let results_after = |event: Event| {
-            let state = tempfile::tempdir().unwrap();
-            as_root(state.path(), 1, |notebook| {
-                notebook.see_event(&started(0, "install"));
-                start(notebook, 1, 1);
-                notebook.end((0, 1), Some(result(1)));
-                notebook.see_event(&event);
-            });
-            Noted::load(state.path(), 1).finished.len()
-        };
-        let lost = Event::EngineLost { engine: 0, reason: String::new() };
-        let events = [lost, started(1, "install"), started(1, "test"), Event::EngineFinished { engine: 0 }];
-        assert_eq!(events.map(results_after), [0, 0, 1, 1]);
+    fn no_result_stands_from_before_an_engine_went_unheard() {
+        let state = tempfile::tempdir().unwrap();
+        as_root(state.path(), 1, |notebook| assert!(takes(notebook, 3, 3)));
+        as_root(state.path(), 2, |notebook| {
+            [1, 2].into_iter().for_each(|step| start(notebook, step, step.into()));
+            notebook.end((0, 1), Some(result(1)));
+            notebook.note_unheard_engine();
+            notebook.end((0, 2), Some(result(2)));
+        });
+        assert_eq!(Vec::from_iter(Noted::load(state.path(), 2).finished.into_keys()), [[2; 16]]);
     }
 
     #[test]

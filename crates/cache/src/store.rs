@@ -4,9 +4,9 @@
 //! |---|---|
 //! | 64 hex digits | An entry |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
-//! | `platform-` and those | The system and processor that a fleet last gave for some needs |
 //! | `dropped-` and those | Random bytes, which change when a version of a step's folders is dropped |
-//! | `folders-3-` and more | What [`crate::folders`] keeps |
+//! | `drops-` and those | A team's number in [`crate::drops`] |
+//! | `folders-4-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::allowance::Allowance;
@@ -16,7 +16,8 @@ use crate::chunks::{COPIED_BYTES_MIN, Source};
 use crate::entry::Reader;
 use crate::key::{Circumstances, Digest, Key};
 use crate::patience::Patience;
-use offshoot_graph::{CacheRequest, CommandSpec, Needs};
+use offshoot_blobs::Drops;
+use offshoot_graph::{CacheRequest, CommandSpec, Platform};
 use offshoot_os::Locale;
 use parking_lot::Mutex;
 use std::collections::HashSet;
@@ -44,6 +45,8 @@ pub struct Settings {
     pub read_only_scopes: Vec<String>,
     /// Only folders go by it, since a result's key has all that the command was given.
     pub project: String,
+    /// Folders go by the addresses that the run gives to `read_git` too. `None` if those aren't known as it starts.
+    pub repositories: Option<Vec<String>>,
     pub bytes_max: u64,
     /// The program's name. It is no part of any key.
     pub program: String,
@@ -78,6 +81,20 @@ pub fn files_at(place: &Path) -> io::Result<BlobStore> {
     let mut place = place.as_os_str().to_owned();
     place.push(if place.as_encoded_bytes().ends_with(b"/") { FOLDER.into() } else { format!("/{FOLDER}") });
     BlobStore::at(place.as_ref())
+}
+
+pub fn salt(blobs: &BlobStore) -> io::Result<Digest> {
+    let read = || Ok::<_, io::Error>(blobs.read(SALT)?.map(|salt| Digest::try_from(&salt[..])));
+    match read()? {
+        Some(Ok(salt)) => Ok(salt),
+        unusable => {
+            let mut salt = Digest::default();
+            getrandom::fill(&mut salt)?;
+            // Of the runs that find none, the first to write wins.
+            blobs.write(SALT, salt.into(), unusable.is_some())?;
+            Ok(read()?.and_then(Result::ok).unwrap_or(salt))
+        }
+    }
 }
 
 impl Store {
@@ -131,7 +148,8 @@ impl Store {
 
     pub fn read_entry(&self, opened: Opened, key: &Key, request: &CacheRequest) -> io::Result<Reader> {
         let step = blake3::hash(self.note_name("results", (&self.settings.program, &request.name)).as_bytes()).into();
-        let source = Source { key: key.digest(), step, len: opened.len, url: self.blobs()?.url(&key.name()) };
+        let drops = if opened.len < COPIED_BYTES_MIN { Drops::default() } else { self.drops()? };
+        let source = Source { key: key.digest(), step, drops, len: opened.len, url: self.blobs()?.url(&key.name()) };
         // Engines on this machine would only copy what is on its disk already.
         let has_far_readers = self.settings.fleet.is_some() && source.len >= COPIED_BYTES_MIN;
         Reader::new(opened, source, has_far_readers, (&self.patience, &self.blocks), &self.host_store)
@@ -193,41 +211,29 @@ impl Store {
             None if self.settings.place.is_none() => Digest::default(),
             None => self.salt().map(|salt| *self.folder_salt.get_or_init(|| salt))?,
         };
-        let name =
-            self.note_name("folders", (&self.settings.project, &self.settings.program, step, self.locale.get(UMASK)));
+        let Settings { project, repositories, program, .. } = &self.settings;
+        let name = self.note_name("folders", (project, repositories, program, step, self.locale.get(UMASK)));
         Ok(blake3::keyed_hash(&salt, name.as_bytes()).into())
     }
 
     fn salt(&self) -> io::Result<Digest> {
-        let blobs = self.blobs()?;
-        let read = || Ok::<_, io::Error>(blobs.read(SALT)?.map(|salt| Digest::try_from(&salt[..])));
-        match read()? {
-            Some(Ok(salt)) => Ok(salt),
-            unusable => {
-                let mut salt = Digest::default();
-                getrandom::fill(&mut salt)?;
-                // Of the runs that find none, the first to write wins.
-                blobs.write(SALT, salt.into(), unusable.is_some())?;
-                Ok(read()?.and_then(Result::ok).unwrap_or(salt))
-            }
-        }
+        salt(self.blobs()?)
+    }
+
+    /// As it is now.
+    pub fn drops(&self) -> io::Result<Drops> {
+        crate::drops::read(self.blobs()?, &self.settings.team)
     }
 
     fn note_name(&self, kind: &str, about: impl serde::Serialize) -> String {
         format!("{kind}-{}", blake3::hash(serde_json::json!((&self.settings.team, about)).to_string().as_bytes()))
     }
 
-    /// The note about where a hand-off runs, unless that is on this machine.
-    fn platform_note(&self, scope: &str, needs: Option<&Needs>) -> Option<String> {
-        Some(self.note_name("platform", (scope, self.settings.fleet.as_ref()?, needs?)))
-    }
-
-    /// No engine has been asked for yet, so this goes by the last that ran a cached command for the same needs.
-    pub fn expected_platform(&self, scope: &str, request: &CacheRequest) -> io::Result<Option<String>> {
-        let Some(note) = self.platform_note(scope, request.needs.as_ref()) else {
-            return Ok(Some(offshoot_graph::platform()));
-        };
-        Ok(self.blobs()?.read(&note)?.map(|platform| String::from_utf8_lossy(&platform).into()))
+    /// The one that it asks for. An entry is filed under the one that it was made on, so an engine of another gives no hit.
+    pub fn platform_of(&self, request: &CacheRequest) -> String {
+        let asked = request.needs.clone().filter(|_| !self.is_local()).unwrap_or_default();
+        let own = Platform::own();
+        Platform { os: asked.os.unwrap_or(own.os), arch: asked.arch.unwrap_or(own.arch) }.to_string()
     }
 
     fn last_note(&self, scope: &str, request: &CacheRequest) -> String {
@@ -241,18 +247,13 @@ impl Store {
     }
 
     /// Follows the writing of an entry of `bytes`.
-    pub fn note_added(
-        self: &Arc<Self>,
-        request: &CacheRequest,
-        key: &Key,
-        platform: &str,
-        bytes: u64,
-    ) -> io::Result<()> {
+    pub fn note_added(self: &Arc<Self>, request: &CacheRequest, key: &Key, bytes: u64) -> io::Result<()> {
         let blobs = self.blobs()?;
         self.spoilt.lock().remove(&key.name());
         self.count_added(bytes);
-        if let Some(note) = self.platform_note(&self.settings.scope, request.needs.as_ref()) {
-            blobs.write(&note, platform.into(), true)?;
+        if bytes >= COPIED_BYTES_MIN {
+            // Its readers need one for their copies, and may have no right to write.
+            self.salt()?;
         }
         blobs.write(
             &self.last_note(&self.settings.scope, request),

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::progress::Progress;
 use offshoot_core::{Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
-use offshoot_graph::{Op, Program, Value};
+use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
 use offshoot_run::term::Term;
@@ -190,6 +190,10 @@ impl Ready {
                 );
             }
         }
+        let mut cache = offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory);
+        cache.repositories = offshoot_run::repositories::addresses(&program, &arguments);
+        let platform = record.platform.clone().unwrap_or_else(Platform::own);
+        let is_pinned = cache.fleet.is_some() && program.pin_cached_hand_offs(&platform);
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
         if briefing.as_ref().is_some_and(|briefing| briefing.is_in_group) {
             program.ensure_finally();
@@ -217,7 +221,7 @@ impl Ready {
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),
-            cache: offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory),
+            cache,
             name: record.sources.main,
             id: record.id,
             program,
@@ -236,6 +240,11 @@ impl Ready {
         let outcome = root.run(launch).map_err(Error::invalid);
         if let Some(progress) = progress {
             progress.finish(outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::Succeeded));
+        }
+        if is_pinned && outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::NoEngine) {
+            say!(
+                "a hand-off with `cache: true` asks for {platform}, as on the first root. If the fleet differs, give it `os` and `arch`"
+            );
         }
         outcome
     }

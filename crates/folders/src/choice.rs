@@ -1,7 +1,7 @@
 //! Which version a command starts from.
 //!
-//! A version is *sound* if every input that it was made with is still there, and its command left each as it was. Tools don't
-//! notice that a source has gone or lost its patch, and go by the time of what a link leads to. Only a sound version is started
+//! A version is *sound* if every input that it was made with is still there, and its command left each as it was and
+//! no strays. Tools don't notice that a source has gone or lost its patch, and go by the time of what a link leads to. Only a sound version is started
 //! from, so a version's inputs also cover all that it has inherited.
 
 use crate::blobs::Chunk;
@@ -40,6 +40,9 @@ pub fn nearest(
     let compare = |index: usize| {
         let (version, mut same, mut known) = (&versions[index], 0, 0);
         let mut objection = (version.maker.patterns != maker.patterns).then(|| "`keep` or `reports` changed".into());
+        if let Some(strays) = &version.maker.strays {
+            objection.get_or_insert(format!("they were made with {strays}, which can't come back"));
+        }
         for (page, timeless) in &version.inputs {
             if let Some(len) = own.get(timeless) {
                 (same, known) = (same + len, known + len);

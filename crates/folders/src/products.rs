@@ -1,8 +1,8 @@
 //! The files that are taken from a command's folder, which must be those that it would leave if it started empty.
 //!
 //! An untouched file may be up to date or left over, and only the tool knows which. So what a pattern could pick up doesn't
-//! come back, and nor does what was left outside the folders. The tool's notes of all that would be false, so only
-//! dependencies come back then. A success counts only if it has made each of those files, and each report, again.
+//! come back. The tool's notes of that would be false, so only dependencies come back then. A success counts only if it has made
+//! each of those files, and each report, again.
 
 use crate::protocol::Digest;
 use crate::scan::{on_disk, shown};
@@ -113,41 +113,24 @@ impl Products {
         kept.iter().rev().filter(stays).map(|(path, entry)| (path.clone(), entry.clone())).collect()
     }
 
-    /// The paths that a command in `root` gives, and of the other files that it has left at a place which `is_lost`, apart from
-    /// its `inputs` and checkpoints. Their entries say nothing.
-    pub(crate) fn list(
-        &self,
-        root: &Path,
-        inputs: &Tree,
-        is_lost: impl Fn(&Bytes) -> bool,
-        entries_max: usize,
-    ) -> io::Result<Tree> {
-        let mut paths = BTreeSet::new();
-        let mut add = |path| {
-            paths.insert(path);
-            match paths.len() > entries_max {
-                true => Err(io::Error::other(format!("it leaves over {entries_max} files, which --memory sets"))),
-                false => Ok(()),
-            }
-        };
-        for found in [&self.kept, &self.reports].into_iter().flat_map(|glob| glob.walk(on_disk(root, WORK), None)) {
-            add(Bytes::from([WORK, &found?.path[..]].concat()))?;
-        }
-        let mut folders = vec![WORK.to_vec()];
-        while let Some(folder) = folders.pop() {
-            for child in on_disk(root, &folder).read_dir()? {
-                let (kind, name) = child.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
-                let path = Bytes::from([&folder[..], offshoot_os::os_str_bytes(&name)].concat());
-                if !is_lost(&path) || self.checkpoints.matches_as(&path[WORK.len()..], kind.is_dir()) {
-                    continue;
-                }
-                if kind.is_dir() {
-                    folders.push([&path[..], b"/"].concat());
-                } else if (kind.is_file() || kind.is_symlink()) && inputs.get(&path).is_none() {
-                    add(path)?;
-                }
-            }
-        }
-        Ok(paths.into_iter().map(|path| (path, Entry { content: Content::Folder, mode: 0, time: 0 })).collect())
+    /// The paths that a command in `root` gives. Their entries say nothing.
+    pub(crate) fn list(&self, root: &Path, entries_max: usize) -> io::Result<Tree> {
+        list(root, [&self.kept, &self.reports], entries_max)
     }
+
+    /// The same for its checkpoints.
+    pub(crate) fn list_checkpoints(&self, root: &Path, entries_max: usize) -> io::Result<Tree> {
+        list(root, [&self.checkpoints], entries_max)
+    }
+}
+
+fn list<'a>(root: &Path, globs: impl IntoIterator<Item = &'a Glob>, entries_max: usize) -> io::Result<Tree> {
+    let mut paths = BTreeSet::new();
+    for found in globs.into_iter().flat_map(|glob| glob.walk(on_disk(root, WORK), None)) {
+        paths.insert(Bytes::from([WORK, &found?.path[..]].concat()));
+        if paths.len() > entries_max {
+            return Err(io::Error::other(format!("it leaves over {entries_max} files, which --memory sets")));
+        }
+    }
+    Ok(paths.into_iter().map(|path| (path, Entry { content: Content::Folder, mode: 0, time: 0 })).collect())
 }

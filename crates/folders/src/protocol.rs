@@ -38,14 +38,19 @@ pub enum Request {
         /// As in [`Opened`]. A version with a parent is refused if that has changed.
         last_drop: Option<Bytes>,
     },
+    /// Has the run's events say why a success's folders won't come back.
+    Withhold {
+        step_name: String,
+        why: String,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// Stands for the step together with its program, project and team, and this cache.
-    Named(Digest),
-    /// `None` if the run has no cache.
-    Opened(Option<Opened>),
+    /// Stands for the step together with its program, project, repositories and team, and this cache.
+    Named(Digest, offshoot_blobs::Drops),
+    /// Or why the run keeps no folders.
+    Opened(Result<Opened, String>),
     Blob(Option<Bytes>),
     Missing(Vec<Digest>),
     Done,

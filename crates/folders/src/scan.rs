@@ -50,6 +50,7 @@ pub fn shown(path: &[u8]) -> String {
     match (path.strip_prefix("work/"), path.strip_prefix("home/")) {
         (Some(path), _) => format!("`{path}`"),
         (_, Some(path)) => format!("`~/{path}`"),
+        _ if let Some(path) = path.strip_prefix("tmp/") => format!("`$TMPDIR/{path}`"),
         _ => format!("`{path}`"),
     }
 }

@@ -9,6 +9,7 @@
 //! | `hashes` | What is known of the files in them |
 //! | `unsynced` | The same, until those files are known to be on the disk |
 //! | `scope` | The scope whose command had them last |
+//! | `drops` | Which cache they are a copy of, and how late a one |
 //! | `foreign` | What the last command left, while it is sifted |
 //! | `lists` | What the command that is running started with |
 //! | `bytes` | How much they take, as text. Its time is that of the last use |
@@ -16,6 +17,7 @@
 use crate::Digest;
 use crate::dating::{Clock, SECOND_NS};
 use crate::scan::Hashes;
+use offshoot_blobs::{Drops, Store};
 use offshoot_filetree::remove_tree;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Seek, Write};
@@ -31,6 +33,7 @@ const FOREIGN: &str = "foreign";
 const HASHES: &str = "hashes";
 const UNSYNCED: &str = "unsynced";
 const SCOPE: &str = "scope";
+const DROPS: &str = "drops";
 const HASHES_FORMAT: &str = "offshoot slot hashes 4";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -64,7 +67,7 @@ impl Slot {
             _ => {}
         }
         let Some(mut slot) = Self::lock(folder)? else { return Ok(None) };
-        slot.stash_key = stash_key(&step_digits(key), number);
+        slot.stash_key = format!("{}-{number}", step_digits(key));
         offshoot_filetree::mark_own(&slot.folder)?;
         slot.clear_command()?;
         Ok(Some(slot))
@@ -171,6 +174,10 @@ impl Slot {
         fs::write(self.folder.join(SCOPE), postcard::to_stdvec(&(boot_time(), scope)).map_err(io::Error::other)?)
     }
 
+    pub fn note_drops(&self, drops: Drops) -> io::Result<()> {
+        fs::write(self.folder.join(DROPS), drops.to_string())
+    }
+
     /// Leaves only untouched files, in new folders, since a job that the last command had a server start may still be in the old
     /// ones. Unless that command `is_trusted`, they must be pristine: no scan sees owners, ACLs, flags or hard links.
     pub fn sift(&self, hashes: &mut Hashes, is_trusted: bool) -> io::Result<()> {
@@ -245,17 +252,25 @@ pub fn step_digits(key: &Digest) -> String {
     blake3::hash(key).to_hex()[..32].into()
 }
 
-/// Removes a step's idle slots in `base`, and the copies of its blobs in `store`.
-pub fn drop_copies(base: &Path, store: &offshoot_blobs::Store, step_digits: &str) {
-    let start = format!("{PREFIX}{}-", step_digits.get(..KEY_DIGITS).unwrap_or(step_digits));
-    let entries = base.read_dir().into_iter().flatten().flatten();
-    let slots = entries.filter(|entry| entry.file_name().to_str().is_some_and(|name| name.starts_with(&start)));
-    slots.filter_map(|entry| Slot::lock(entry.path()).ok()?).for_each(|slot| slot.remove());
-    offshoot_blobs::Stash::remove_all(store, (0..SLOTS_MAX).map(|number| stash_key(step_digits, number)));
+/// Removes the machine's idle copies of what a cache had before its last drop: those in `store`, and the slots beside it, in
+/// `bases` and in the usual place. An earlier release's slot doesn't say what it is a copy of, so it goes too.
+pub fn sweep(store: &Store, bases: &[PathBuf], drops: Drops) {
+    if drops.number == 0 {
+        return;
+    }
+    store.sweep(drops);
+    let is_stale = |folder: &PathBuf| {
+        let noted = fs::read_to_string(folder.join(DROPS)).ok().and_then(|text| Drops::parse(&text));
+        noted.is_none_or(|noted| noted.precede(drops))
+    };
+    let usual = offshoot_os::disk_temp_dir();
+    let slots = bases.iter().map(PathBuf::as_path).chain(store.base()).chain([&*usual]).flat_map(slots_in);
+    slots.filter(is_stale).filter_map(|folder| Slot::lock(folder).ok()?).for_each(|slot| slot.remove());
 }
 
-fn stash_key(step_digits: &str, number: u32) -> String {
-    format!("{step_digits}-{number}")
+fn slots_in(base: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = base.read_dir().into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_name().to_str().is_some_and(is_slot_name)).map(|entry| entry.path())
 }
 
 fn boot_time() -> u64 {
@@ -264,9 +279,7 @@ fn boot_time() -> u64 {
 
 /// Removes what commands whose engines died have left in this user's slots in `base`, such as a key in their `HOME`.
 pub fn clear_abandoned(base: &Path) {
-    let entries = base.read_dir().into_iter().flatten().flatten();
-    let slots = entries.filter(|entry| entry.file_name().to_str().is_some_and(is_slot_name)).map(|entry| entry.path());
-    for slot in slots.filter(|folder| folder.join(AT).exists()).filter_map(|folder| Slot::lock(folder).ok()?) {
+    for slot in slots_in(base).filter(|folder| folder.join(AT).exists()).filter_map(|folder| Slot::lock(folder).ok()?) {
         _ = slot.clear_command();
     }
 }

@@ -40,6 +40,8 @@ pub struct Maker {
     /// As in [`crate::Products`].
     pub patterns: Digest,
     pub secrets: Secrets,
+    /// As from [`crate::strays::find`], once it has succeeded.
+    pub strays: Option<String>,
 }
 
 impl Maker {

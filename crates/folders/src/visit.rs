@@ -10,7 +10,7 @@ use crate::slot::{self, SLOTS_MAX, Slot};
 use crate::tree::{Content, Entry, Tree, ancestors, parent};
 use crate::version::{Draft, Maker, Version};
 use crate::wish::Wish;
-use crate::{dating, restore};
+use crate::{dating, restore, strays};
 use bytes::Bytes;
 use offshoot_blobs::{Stash, Store};
 use offshoot_filetree::remove_tree;
@@ -103,10 +103,11 @@ impl Visit {
     pub fn begin(host: &Host, wish: &Wish, step: &Digest, line: Box<Line>) -> io::Result<Option<Self>> {
         let unreadable =
             |reply: io::Result<Reply>| format!("the cache can't be read: {}", reply.err().unwrap_or_else(unexpected));
-        let (key, named) = match line(Request::Name) {
-            Ok(Reply::Named(key)) => (key, Ok(())),
-            other => (*step, Err(unreadable(other))),
+        let (key, drops, named) = match line(Request::Name) {
+            Ok(Reply::Named(key, drops)) => (key, drops, Ok(())),
+            other => (*step, Default::default(), Err(unreadable(other))),
         };
+        slot::sweep(&host.store, &host.bases, drops);
         let take =
             |base: &Path, count| (0..count).find_map(|number| Slot::take(base, &key, number).transpose()).transpose();
         let taken = match wish.same_path {
@@ -120,9 +121,10 @@ impl Visit {
         let Some(slot) = taken? else {
             return if wish.same_path { Ok(None) } else { Err(io::Error::other("too many commands are using them")) };
         };
+        slot.note_drops(drops)?;
         let path = blake3::keyed_hash(&key, offshoot_os::path_bytes(&slot.folder.canonicalize()?)).into();
         let cache = named.and_then(|()| match line(Request::Open { path }) {
-            Ok(Reply::Opened(opened)) => opened.ok_or("the run has --no-cache".into()),
+            Ok(Reply::Opened(opened)) => opened,
             other => Err(unreadable(other)),
         });
         Ok(Some(Self {
@@ -133,10 +135,11 @@ impl Visit {
                 has_streams: wish.command.has_streams,
                 patterns: wish.command.products.patterns,
                 secrets: Secrets::new(&key, &wish.command.secrets),
+                strays: None,
             },
             path,
             line,
-            store: host.store.clone(),
+            store: host.store.for_copies_after(drops),
             entries_max: (host.memory_bytes.saturating_sub(OTHER_BYTES) / ENTRY_BYTES) as usize,
             cache,
             parent: None,
@@ -394,8 +397,12 @@ impl Visit {
                 *hashes = [Digest::default()].into();
             }
         }
-        let given = self.wish.command.products.list(&root, &inputs, |path| self.wish.loses(path), self.entries_max)?;
         drop(input_hashes);
+        let given = self.wish.command.products.list(&root, self.entries_max)?;
+        let withheld = self.note_strays(&inputs, &given)?;
+        if let (Some(why), None) = (&withheld, self.wish.dependencies().next()) {
+            return Ok(why.clone());
+        }
         let kept = self.put_away(self.entries_max.saturating_sub(inputs.len()))?;
         if self.cache.as_ref().is_ok_and(|cache| self.kept_bytes > cache.bytes_max) {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
@@ -412,7 +419,24 @@ impl Visit {
             self.is_dropped = true;
             return Err(io::Error::other("`cache drop` has been used on this step meanwhile"));
         }
-        Ok(format!("{} bytes are saved, for {} sent", self.kept_bytes, carrier.moved_bytes.into_inner()))
+        let withheld = withheld.map(|why| format!(". But for the dependencies, {why}")).unwrap_or_default();
+        Ok(format!("{} bytes are saved, for {} sent{withheld}", self.kept_bytes, carrier.moved_bytes.into_inner()))
+    }
+
+    /// Says why its `cache_folders` won't come back, if it has left any, and has the root say so too.
+    fn note_strays(&mut self, inputs: &Tree, given: &Tree) -> io::Result<Option<String>> {
+        if self.wish.trusts_all() || self.wish.command.emits {
+            return Ok(None);
+        }
+        let checkpoints = self.wish.command.products.list_checkpoints(&self.root(), self.entries_max)?;
+        self.maker.strays = strays::find(&self.root(), &self.wish, [inputs, given, &checkpoints])?;
+        let Some(strays) = &self.maker.strays else { return Ok(None) };
+        let why = format!(
+            "they won't come back, since it left {strays}, which they may count on. Have it remove that, or list its folder: \
+             in `dependency_folders` if it is only fetched, and otherwise in `cache_folders`"
+        );
+        _ = (self.line)(Request::Withhold { step_name: self.wish.step_name.clone(), why: why.clone() });
+        Ok(Some(why))
     }
 
     /// Gives what the command has left in its folders.

@@ -75,16 +75,27 @@ impl Wish {
         self.named.iter().filter(|(_, holds_dependencies)| **holds_dependencies).map(|(path, _)| path)
     }
 
-    /// Whether the folders may hold notes of a file at `path`, which isn't below any of them, and yet lack that file.
-    pub(crate) fn loses(&self, path: &Bytes) -> bool {
-        self.dependencies().count() < self.named.len() && !self.folders.contains(path)
+    /// Whether all of its folders are `dependency_folders`, whose tools are trusted.
+    pub(crate) fn trusts_all(&self) -> bool {
+        self.dependencies().count() == self.named.len()
+    }
+
+    /// The innermost named folder that `path` is, or is in, with whether that holds dependencies.
+    pub(crate) fn holder(&self, path: &Bytes) -> Option<(&Bytes, bool)> {
+        ancestors(path).find_map(|it| self.named.get_key_value(&it)).map(|(named, holds)| (named, *holds))
+    }
+
+    /// Whether not all that is below `path` is dependencies.
+    pub(crate) fn may_hold_stamps(&self, path: &Bytes) -> bool {
+        let is_below = |named: &Bytes| ancestors(named).any(|above| above == *path);
+        !matches!(self.holder(path), Some((_, true))) || self.named.iter().any(|(it, holds)| !holds && is_below(it))
     }
 
     /// What stays of `kept` although one of the `inputs` that it was made with has gone. The innermost named folder decides.
     pub(crate) fn dependencies_in(&self, kept: &Tree, inputs: &Tree) -> Tree {
         let ways = Vec::from_iter(self.dependencies().flat_map(ancestors));
         let stays = |(path, entry): &(&Bytes, &Entry)| {
-            let is_dependency = ancestors(path).find_map(|it| self.named.get(&it)) == Some(&true);
+            let is_dependency = matches!(self.holder(path), Some((_, true)));
             match entry.content {
                 Content::Folder => is_dependency || ways.contains(path),
                 _ => is_dependency && inputs.get(path).is_none(),

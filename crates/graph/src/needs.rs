@@ -52,6 +52,25 @@ pub fn own_architecture() -> String {
     architecture(std::env::consts::ARCH)
 }
 
+/// A system and a processor, as [`Needs`] spells them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Platform {
+    pub os: String,
+    pub arch: String,
+}
+
+impl Platform {
+    pub fn own() -> Self {
+        Self { os: std::env::consts::OS.into(), arch: own_architecture() }
+    }
+}
+
+impl std::fmt::Display for Platform {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.os, self.arch)
+    }
+}
+
 impl Needs {
     /// Of its tags, `os`, `arch` and `image` together. Every request for an engine carries them.
     const TEXT_BYTES_MAX: usize = 1024;
@@ -73,13 +92,24 @@ impl Needs {
     }
 }
 
+/// An optional value is a list, and so is a value with its default.
+fn first_given(value: &Value) -> Option<Value> {
+    if let Value::List(choices) = value { choices.iter().find_map(first_given) } else { Some(value.clone()) }
+}
+
 impl NeedsExpr {
+    /// Has it ask for this system and processor, where it gives none.
+    pub fn default_to(&mut self, platform: &Platform) {
+        for (need, default) in [(&mut self.os, &platform.os), (&mut self.arch, &platform.arch)] {
+            *need = Some(Expr::List(
+                need.take().into_iter().chain([Expr::Const(Value::string(default.clone()))]).collect(),
+            ));
+        }
+    }
+
     pub fn evaluate(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<Needs, EvalError> {
         let value = |expr: &Option<Expr>| expr.as_ref().map(&eval).transpose();
-        let single = |expr| match value(expr)? {
-            Some(Value::List(optional)) => Ok(optional.first().cloned()),
-            plain => Ok(plain),
-        };
+        let single = |expr| Ok(value(expr)?.as_ref().and_then(first_given));
         let text = |expr| Ok(single(expr)?.as_ref().map(Value::to_text));
         let amount = |what, expr| single(expr)?.map(|amount| amount.at_least(0, what)).transpose();
         let mut tags: Vec<String> = value(&self.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();

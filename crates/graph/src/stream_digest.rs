@@ -1,6 +1,6 @@
 //! What stands for a stream of bytes or files in the cache's keys, and in the notes for `--reuse`.
 
-use crate::{Burst, FileHeader, FileTime, Piece, file};
+use crate::{FileHeader, FileTime, Piece, file};
 use blake3::Hasher;
 use std::collections::BTreeMap;
 
@@ -20,8 +20,6 @@ pub struct StreamDigest {
 #[derive(Clone, Debug, Default)]
 struct Dating {
     origins: BTreeMap<u64, u32>,
-    /// By the origins' numbers.
-    bursts: Vec<Burst>,
     times: Vec<Dated>,
     /// For each file that an item gave, short hashes of its path and of its items.
     givers: Vec<[[u8; 8]; 2]>,
@@ -39,7 +37,7 @@ impl StreamDigest {
             Piece::FileStart(header) => {
                 let part = file::digested_part(header);
                 self.files.update(&(part.len() as u64).to_le_bytes()).update(part);
-                if let Some(Dating { origins, bursts, times, givers }) = &mut self.dating {
+                if let Some(Dating { origins, times, givers }) = &mut self.dating {
                     let (header, next) = (FileHeader::decode(header), origins.len() as u32);
                     let FileHeader { path, notes, .. } = &header;
                     if !notes.items.is_empty() {
@@ -49,8 +47,6 @@ impl StreamDigest {
                     // Archives hold their own times, so those of two can be compared.
                     let origin = if notes.is_unpacked() { crate::FileNotes::ANY_ARCHIVE } else { notes.origin };
                     let origin = *origins.entry(origin).or_insert(next);
-                    bursts.resize(origins.len(), Burst::default());
-                    bursts[origin as usize].add(&header);
                     times.push((origin, notes.time.unwrap_or(FileTime::MAX), times.len() as u32));
                 }
             }
@@ -78,16 +74,15 @@ impl StreamDigest {
         self.ended().finalize().into()
     }
 
-    /// Of that, of the order of the times within each origin, and of the items that gave a path more than once.
+    /// Of that, of the order and ties of the times within each origin, and of the items that gave a path more than once.
     pub fn with_order(&mut self) -> [u8; 32] {
-        let (mut hasher, Dating { bursts, mut times, mut givers, .. }) =
-            (self.ended(), self.dating.take().unwrap_or_default());
+        let (mut hasher, Dating { mut times, mut givers, .. }) = (self.ended(), self.dating.take().unwrap_or_default());
         times.sort_unstable();
         let mut last = None;
         for (origin, time, place) in times {
             hasher.update(&origin.to_le_bytes()).update(&place.to_le_bytes());
             let is_tied = last.replace((origin, time)) == Some((origin, time));
-            hasher.update(&[u8::from(is_tied && !bursts[origin as usize].holds())]);
+            hasher.update(&[u8::from(is_tied)]);
         }
         // Whether a path that comes again replaces its file or clashes with it depends on the items that gave the two.
         givers.sort_by_key(|[path, _]| *path);

@@ -148,6 +148,7 @@ pub fn results(program: &str, options: &Options, working_directory: &Path) -> of
         scope: options.cache_scope.clone(),
         read_only_scopes: options.cache_from.clone().unwrap_or_default(),
         project: options.cache_project.clone().unwrap_or_default(),
+        repositories: None,
         bytes_max: options.cache_limit,
         program: Path::new(program).file_name().unwrap_or_default().to_string_lossy().into(),
         reuses: options.reuse.clone(),

@@ -11,6 +11,7 @@ mod options;
 mod outcome;
 pub mod project;
 mod record;
+pub mod repositories;
 pub mod residence;
 pub mod secrets;
 mod sources;

@@ -29,6 +29,8 @@ pub struct Record {
     pub locale: Option<offshoot_os::Locale>,
     /// The first root's, which every engine takes. Releases before 0.2.0 stored none.
     pub umask: Option<u32>,
+    /// The first root's, which cached hand-offs ask for. Releases before 0.5.0 stored none.
+    pub platform: Option<offshoot_graph::Platform>,
     /// The places of the secrets that a submitter sent. No service may put its own in their stead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sent_secrets: Vec<String>,

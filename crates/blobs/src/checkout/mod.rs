@@ -1,6 +1,7 @@
 //! A snapshot on an engine's disk, from the taking of an earlier tree to its own return to the store.
 
 mod comparing;
+mod copying;
 mod fetching;
 mod filling;
 mod revision;
@@ -14,11 +15,11 @@ use crate::following::{Asker, Follower};
 use crate::listing::Listing;
 use crate::receipts::Receipts;
 use crate::sketch::Sketch;
-use crate::stamps::{Stamp, Stamps};
+use crate::stamps::Stamps;
 use crate::store::{self, LISTING, STAMPS};
 use fetching::Pages;
 use offshoot_filetree::remove_tree;
-use offshoot_graph::{FileHeader, FileKind, FileTime, TIME_STEP_NS};
+use offshoot_graph::{FileHeader, FileKind};
 use salvage::Doubt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use tree::{FILES, LINKS, Note, RECEIPTS, SPARE, Tree};
 
 const TREE: &str = "tree";
 const TRASH: &str = "trash";
+/// The stamps of a copy.
+const COPIED: &str = "copied";
 /// A tree that has a smaller percentage in common with a snapshot is left for another.
 const LIKENESS_MIN: usize = 10;
 const LIKENESS_OBVIOUS: usize = 80;
@@ -106,34 +109,10 @@ impl Checkout {
         Ok(Self { place: place.into(), tree, offer, membership, syncing: has_written.then(sync).transpose()? })
     }
 
-    /// If it `unties`, each file gets a later time than the one before.
-    pub fn conclude(&mut self, unties: bool) -> io::Result<()> {
-        if unties {
-            self.untie()?;
-        }
+    pub fn conclude(&mut self) -> io::Result<()> {
         self.tree.finish(&self.files())?;
         self.tree.note.boot = offshoot_os::boot_id();
         if self.tree.note.is_read_only { self.note_outlines() } else { Ok(()) }
-    }
-
-    fn untie(&mut self) -> io::Result<()> {
-        let (untied, mut last) = (Listing::create(&self.place.join("untied"))?, FileTime::MIN);
-        for page in self.tree.pages() {
-            let mut page = self.tree.listing.page(page?)?;
-            let mut stamps = self.tree.stamps.of(&page)?;
-            for (entry, stamp) in page.entries.iter_mut().zip(&mut stamps) {
-                if !entry.is_more() && entry.kind != Kind::Folder {
-                    last = entry.time.max(last.saturating_add(TIME_STEP_NS));
-                    if std::mem::replace(&mut entry.time, last) != last {
-                        *stamp = Stamp::UNFINISHED;
-                    }
-                }
-            }
-            untied.push(&page.entries)?;
-            self.tree.stamps.write(page.first, &stamps)?;
-        }
-        self.tree.listing = untied.into();
-        fs::rename(self.place.join("untied"), self.place.join(LISTING))
     }
 
     fn files(&self) -> PathBuf {
@@ -153,7 +132,19 @@ impl Checkout {
         })
     }
 
-    /// Moves the files into an empty folder.
+    /// Gives a command files of its own in an empty folder, so that nothing which outlives it can reach a later one's. They are
+    /// copies if the disk has room for both. Otherwise they are the tree's, and it isn't kept.
+    pub fn give(&mut self, work: &Path) -> io::Result<()> {
+        let room = offshoot_os::free_disk_bytes(work).unwrap_or(0).saturating_sub(store::RESERVE_BYTES);
+        if room >= self.tree.note.bytes && self.tree.copy_into(work, &self.place.join(COPIED)).is_ok() {
+            self.await_tick();
+            return Ok(());
+        }
+        work.read_dir()?.try_for_each(|copy| remove_tree(&copy?.path()))?;
+        self.lend(work)
+    }
+
+    /// Moves the files into an empty folder. Without [`Self::reclaim`] they stay there.
     pub fn lend(&mut self, work: &Path) -> io::Result<()> {
         self.relocate(&self.files(), work, Doubt::None)
     }
@@ -176,11 +167,16 @@ impl Checkout {
             self.tree.suspect_those_in_use(to)?;
         }
         self.tree.finish(to)?;
+        *place = to.into();
+        drop(place);
+        self.await_tick();
+        Ok(())
+    }
+
+    fn await_tick(&mut self) {
         if !self.tree.await_tick() {
             self.tree.note.boot = None;
         }
-        *place = to.into();
-        Ok(())
     }
 
     fn is_home(&self) -> bool {

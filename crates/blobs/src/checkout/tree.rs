@@ -122,9 +122,13 @@ impl Tree {
     /// Gives folders, and what is unfinished, their modes, times and stamps. Nothing else may have had the files since their
     /// stamps were compared.
     pub fn finish(&self, files: &Path) -> io::Result<()> {
+        self.finish_with(files, &self.stamps)
+    }
+
+    pub fn finish_with(&self, files: &Path, all_stamps: &Stamps) -> io::Result<()> {
         let finish_page = |page| {
             let (page, mut closed) = (self.listing.page(page)?, Vec::new());
-            let mut stamps = self.stamps.of(&page)?;
+            let mut stamps = all_stamps.of(&page)?;
             for (entry, stamp) in page.entries.iter().zip(&mut stamps).filter(|(entry, _)| !entry.is_more()) {
                 // What is done to one name of a file shows in the stamps of all.
                 let may_have_changed = entry.kind == Kind::Folder || self.note.has_hard_links;
@@ -138,7 +142,7 @@ impl Tree {
                     *stamp = finish_entry(&place, mode, self.time_of(entry)).map_err(entry.blame())?;
                 }
             }
-            self.stamps.write(page.first, &stamps).map(|()| closed)
+            all_stamps.write(page.first, &stamps).map(|()| closed)
         };
         let mut closed = Vec::new();
         parallel::in_order(parallel::cores(), self.pages(), finish_page, |more| {

@@ -78,6 +78,7 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         working_directory,
         locale,
         umask,
+        platform: Some(offshoot_graph::Platform::own()),
         sent_secrets,
         is_movable: movable.is_some(),
         is_isolated: briefing.as_ref().is_some_and(|briefing| briefing.confinement.is_some()),

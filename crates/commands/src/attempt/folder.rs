@@ -2,14 +2,12 @@
 
 use super::lasting::Lasting;
 use super::spare_folders::{Condition, new_name};
-use super::untying::Untying;
 use super::worker::{FilesHash, Kind};
 use super::{Attempt, Feed, Feeds, Step, failure, trouble};
 use crate::container::Container;
 use crate::resources::Resources;
 use crate::shortage::Shortage;
 use offshoot_filetree::TreeWriter;
-use offshoot_graph::Piece;
 use offshoot_os::supervise::is_shortage;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -113,7 +111,7 @@ impl Folder {
     /// For a worker, it gives a hash of the files.
     pub(super) async fn lay_out(&self, attempt: &Attempt, mut feeds: Feeds) -> Step<Option<Kind>> {
         let failed = |error| failure("its files could not be laid out", error);
-        let mut writer = Layer::new(self, attempt.spec.cache);
+        let mut writer = TreeWriter::new(self.work());
         let mut hash = attempt.spec.worker.then(FilesHash::default);
         while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
             attempt.modes.note(&pieces);
@@ -124,28 +122,5 @@ impl Folder {
         }
         attempt.resources.on_disk(move || writer.finish()).await.map_err(failed)?;
         Ok(hash.map(FilesHash::finish))
-    }
-}
-
-/// Writes a command's files in its folder.
-pub(super) struct Layer {
-    writer: TreeWriter,
-    untying: Option<Untying>,
-}
-
-impl Layer {
-    pub fn new(folder: &Folder, is_keyed: bool) -> Self {
-        let untying = is_keyed.then(|| Untying::new(folder.work(), folder.temporary()));
-        Self { writer: TreeWriter::new(folder.work()), untying }
-    }
-
-    pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {
-        self.writer.piece(piece)?;
-        self.untying.as_mut().map_or(Ok(()), |untying| untying.note(piece))
-    }
-
-    pub fn finish(self) -> io::Result<()> {
-        self.writer.finish()?;
-        self.untying.map_or(Ok(()), Untying::finish)
     }
 }

@@ -35,7 +35,6 @@ mod spill;
 mod steps;
 mod tail;
 mod timeout;
-mod untying;
 mod vetting;
 mod worker;
 
@@ -208,7 +207,7 @@ impl Attempt {
         resources: Arc<Resources>,
         events: Events,
     ) -> (Arc<Self>, Controls, Inbox) {
-        let origin = offshoot_graph::FileNotes::origin_of_attempt(offshoot_os::random_id(), spec.cache);
+        let origin = offshoot_os::random_id();
         let input_count = spec.inputs().len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());

@@ -3,10 +3,10 @@
 //! They are read-only, but their owner can undo that and root ignores it. So they are looked at again after each command,
 //! and before any output that could count sooner. No result counts that may rest on a changed one.
 
-use super::folder::{Folder, Layer};
+use super::folder::Folder;
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, snapshot, trouble};
 use offshoot_blobs::hash_of_file;
-use offshoot_filetree::hard_link;
+use offshoot_filetree::{TreeWriter, hard_link};
 use offshoot_graph::CommandOutcome;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,7 @@ async fn lay_out(attempt: &Arc<Attempt>, folder: &Folder, mut feeds: Feeds) -> S
         return Ok(Tree::Snapshot(tree).into());
     }
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());
-    let mut writer = Layer::new(folder, attempt.spec.cache);
+    let mut writer = TreeWriter::new(folder.work());
     while let Feed::Pieces(pieces) = feeds.next(attempt).await? {
         let write = move || pieces.iter().try_for_each(|piece| writer.piece(piece)).map(|()| writer);
         writer = attempt.resources.on_disk(write).await.map_err(failed)?;

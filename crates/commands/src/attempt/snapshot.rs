@@ -89,17 +89,13 @@ impl Tree {
         };
         let (mut checkout, mut pieces) = (on_thread(make).await?, Vec::new());
         drop(turn);
-        let seal = loop {
+        while !markers::take_both(&mut pieces) {
             let Feed::Pieces(more) = feeds.next(attempt).await? else { return Err(CommandOutcome::Lost) };
             pieces.extend(more);
-            if let Some(seal) = markers::take_seal(&mut pieces) {
-                break seal;
-            }
-        };
+        }
         feeds.put_back(Feed::Pieces(pieces));
         while is_shared && matches!(feeds.next(attempt).await?, Feed::Pieces(_)) {}
-        let unties = seal.is_burst && attempt.spec.cache;
-        let concluded = attempt.resources.on_disk(move || checkout.conclude(unties).map(|()| checkout)).await;
+        let concluded = attempt.resources.on_disk(move || checkout.conclude().map(|()| checkout)).await;
         *self.checkout.write().await = Some(concluded.map_err(blame)?);
         Ok(())
     }
@@ -166,15 +162,17 @@ fn blame(error: io::Error) -> CommandOutcome {
 }
 
 impl Attempt {
-    /// Leaves the rest of the stream in `feeds`.
+    /// Leaves the rest of the stream in `feeds`. Only a sandbox is lent the store's own files, since nothing outlives that.
     pub(super) async fn borrow_files(self: &Arc<Self>, folder: &Folder, feeds: &mut Feeds) -> Step<()> {
         let Some(tree) = Tree::check_out(self, folder, feeds, false).await? else { return Ok(()) };
         let (work, modes) = (folder.work(), self.modes.clone());
+        // On a disk of its own, a second copy would take the room that it has asked for.
+        let is_moved = self.is_sandboxed() || self.resources.own_disk.get().is_some();
         let lend = move |checkout: &mut Checkout| {
             if !offshoot_os::HAS_MODES {
                 checkout.describe(|header| modes.note(&[header.to_piece()]))?;
             }
-            checkout.lend(&work)
+            if is_moved { checkout.lend(&work) } else { checkout.give(&work) }
         };
         self.borrowed.get_or_init(|| tree).change(&self.resources, lend).await.map_err(blame)
     }
@@ -182,7 +180,9 @@ impl Attempt {
     /// It comes before the attempt's last event, so that the next step finds them in the store.
     pub(super) async fn return_files(&self) {
         if let Some(tree) = self.borrowed.get() {
-            tree.reclaim(self).await;
+            if self.is_sandboxed() {
+                tree.reclaim(self).await;
+            }
             tree.keep(&self.resources).await;
         }
     }

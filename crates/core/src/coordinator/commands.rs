@@ -171,6 +171,10 @@ impl Coordinator {
         self.last_words.extract_if((engine, 0)..=(engine, u64::MAX), |_, _| true).for_each(drop);
     }
 
+    pub(super) fn note_unheard(&mut self, engine: EngineId) {
+        self.outbox.act(Action::Remember((engine, 0), Memo::Unheard));
+    }
+
     /// The run is over.
     pub fn finish_commands(&mut self) {
         while let Some((&(engine, _), _)) = self.commands.first_key_value() {

@@ -323,6 +323,7 @@ impl Coordinator {
         }
         self.release_engine(engine, is_awaited);
         if is_written_off {
+            self.note_unheard(engine);
             self.on_commands_stopped(engine);
         }
     }
@@ -341,6 +342,7 @@ impl Coordinator {
 
     pub fn abandon_late_departures(&mut self) {
         while let Some(engine) = self.departing.pop_due(self.now) {
+            self.note_unheard(engine);
             self.direct(Directive::Forget(engine));
         }
     }

@@ -83,6 +83,9 @@ impl Coordinator {
         // An engine that exits by itself has first seen its messages taken.
         if let Notice::Exited { engine, .. } = notice {
             self.dormancy.retire_engine(engine);
+            if self.departing.contains(engine) {
+                self.note_unheard(engine);
+            }
             self.on_commands_stopped(engine);
             self.forget_orphan(engine);
         }
@@ -434,6 +437,9 @@ impl Coordinator {
         }
         if let (None, Some(parent)) = (&lost, member.parent) {
             self.expect_departure(engine, parent, member.is_cut_short);
+        }
+        if lost.is_some() && member.parent.is_some() {
+            self.note_unheard(engine);
         }
         let loss = lost.clone().filter(|reason| reason != PARENT_HAS_MOVED);
         if !self.departing.contains(engine) {

@@ -34,10 +34,7 @@ struct Share {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
-    /// Cached commands have one of their own, whose files have no ties among their times.
-    Tree {
-        is_keyed: bool,
-    },
+    Tree,
     Digest,
     Extent,
 }
@@ -70,10 +67,9 @@ impl Execution {
     fn shared_input(&self, id: NodeId) -> Option<(ReaderId, Kind)> {
         let (node, step) = (&self.nodes[id], self.nodes[id].step());
         let (input, kind) = match (&step.node.op, Hidden::of(&step.node.op)) {
-            (Op::Command(command), _) if step.contents.has(Contents::SHARED) => (
-                command.inputs().iter().position(|&option| option == CommandOption::Shared)?,
-                Kind::Tree { is_keyed: command.is_cached() },
-            ),
+            (Op::Command(command), _) if step.contents.has(Contents::SHARED) => {
+                (command.inputs().iter().position(|&option| option == CommandOption::Shared)?, Kind::Tree)
+            }
             // The planner gives these an argument if their stream is shared.
             (_, Some(Hidden::Digest)) if !step.node.args.is_empty() => (0, Kind::Digest),
             (_, Some(Hidden::Extent)) if !step.node.args.is_empty() => (0, Kind::Extent),
@@ -110,12 +106,11 @@ impl Execution {
             self.sharing
                 .uses
                 .insert(id, Use { name, kind, product: product.number, reader, taken: product.made.clone() });
-            if !matches!(kind, Kind::Tree { .. }) {
+            if !matches!(kind, Kind::Tree) {
                 self.skip_shared(id);
             }
         }
-        let Some(Made { block, .. }) =
-            self.sharing.uses[id].taken.clone().filter(|_| !matches!(kind, Kind::Tree { .. }))
+        let Some(Made { block, .. }) = self.sharing.uses[id].taken.clone().filter(|_| !matches!(kind, Kind::Tree))
         else {
             return true;
         };
@@ -186,7 +181,7 @@ impl Execution {
 
     fn drop_product(&mut self, kind: Kind, product: Product) {
         product.waiting.into_iter().for_each(|node| self.wake(node));
-        if let Kind::Tree { .. } = kind {
+        if let Kind::Tree = kind {
             self.outbox.act(Action::Command { id: product.number, order: CommandOrder::Unshare });
         }
     }

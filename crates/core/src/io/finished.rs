@@ -21,8 +21,16 @@ pub struct Subject {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Memo {
-    Started { name: String, subject: Subject },
-    Ended { finished: Option<Box<Finished>>, tests: Option<offshoot_graph::Tests> },
+    Started {
+        name: String,
+        subject: Subject,
+    },
+    Ended {
+        finished: Option<Box<Finished>>,
+        tests: Option<offshoot_graph::Tests>,
+    },
+    /// The engine has gone without its last word, so it may have started commands that the root never heard of.
+    Unheard,
 }
 
 /// An attempt's own account of what it read and gave, if it exited with 0. It is stored, so the order of its fields is

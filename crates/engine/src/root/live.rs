@@ -494,10 +494,11 @@ fn has_command_with(program: &Program, options: &[CommandOption]) -> bool {
 }
 
 fn open_cache(settings: offshoot_cache::Settings, patron: Patron<'_>, driver: &Driver, root: &Root) -> Dispatcher {
-    let (driver, events) = (driver.clone(), root.events.clone());
+    let (driver, events, same_events) = (driver.clone(), root.events.clone(), root.events.clone());
     let hooks = Hooks {
         event: Box::new(move |id, event| driver.hand_in_event(id, event)),
         missed: Box::new(move |name, reason| events.add(Line::CacheMissed { name, reason })),
+        withheld: Box::new(move |name, reason| same_events.add(Line::FoldersWithheld { name, reason })),
         warn: crate::warn,
     };
     Dispatcher::new(settings, patron, hooks)

@@ -73,7 +73,6 @@ impl Ports {
     }
 
     pub fn event(&mut self, event: Event) {
-        self.cache.see_event(&event);
         let mut line = Line::from(event);
         if let Line::CommandStarted { name, attempt, log_attempt, .. } = &mut line {
             *log_attempt = Some(self.numbering.lock().start(name, *attempt)).filter(|number| number != attempt);

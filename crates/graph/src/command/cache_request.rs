@@ -48,7 +48,7 @@ impl CacheRequest {
 
 /// The system and processor of this engine.
 pub fn platform() -> String {
-    format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH)
+    crate::Platform::own().to_string()
 }
 
 /// Whether a hand-off of this body needs an engine only for a miss: it has commands, and all of them are cached.

@@ -5,12 +5,12 @@
 //! | Basics | A record of `executable`, `kind`, `mode` and `path`, encoded as an item |
 //! | Layout, unless it is empty | [`LAYOUT`], its length in 4 bytes, and a [`FileLayout`] in postcard |
 //! | Notes, unless they are empty | [`NOTES`], and [`FileNotes`] in postcard |
-//! | [`FileNotes::first_time`], if it has one | 8 bytes |
+//! | In some that earlier releases stored, a time that is no longer used | 8 bytes |
 //! | [`FileNotes::listing`], if it has one | 5 bytes |
 //!
 //! The notes come last, so a digest covers a prefix.
 
-use super::{FileHeader, FileKind, FileLayout, FileNotes, FileTime, Listing, MODE_BITS};
+use super::{FileHeader, FileKind, FileLayout, FileNotes, Listing, MODE_BITS};
 use crate::{Piece, Value, View, item};
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
@@ -40,7 +40,6 @@ impl FileHeader {
         if self.notes != FileNotes::default() {
             encoded.push(NOTES);
             encoded = postcard::to_extend(&self.notes, encoded).expect("plain data can be encoded");
-            encoded.extend(self.notes.first_time.into_iter().flat_map(FileTime::to_le_bytes));
             if let Some(Listing { is_version, reach }) = self.notes.listing {
                 encoded.extend([is_version.into()].into_iter().chain(reach.to_le_bytes()));
             }
@@ -98,7 +97,7 @@ fn try_decode(encoded: &Bytes) -> Option<FileHeader> {
 
 fn decode_notes(part: &[u8]) -> Option<FileNotes> {
     let (notes, mut rest) = take(part)?;
-    let first_time = rest.try_get_i64_le().ok();
+    _ = rest.try_get_i64_le();
     let listing = match *rest {
         [] => None,
         [flag @ (0 | 1), a, b, c, d] => {
@@ -106,7 +105,7 @@ fn decode_notes(part: &[u8]) -> Option<FileNotes> {
         }
         _ => return None,
     };
-    Some(FileNotes { first_time, listing, ..notes })
+    Some(FileNotes { listing, ..notes })
 }
 
 fn take<T: DeserializeOwned + Default>(part: &[u8]) -> Option<(T, &[u8])> {
@@ -134,7 +133,6 @@ mod tests {
             has_other_names: true,
             origin: 9,
             items: vec![EachItem { each: 1, number: 2 }],
-            first_time: Some(-7),
             listing: Some(Listing { is_version: true, reach: 6 }),
         };
         FileHeader { layout, notes, ..FileHeader::new(vec![b'a'; 250], FileKind::Symlink, 0o4755) }

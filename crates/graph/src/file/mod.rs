@@ -2,12 +2,10 @@
 //!
 //! A header says all that is needed to filter, list or plan for a file, so its body can travel apart from it.
 
-mod burst;
 mod encoding;
 mod form;
 mod parcel;
 
-pub use burst::Burst;
 pub(crate) use encoding::is_header;
 pub use encoding::{digested_part, record_of};
 pub use form::FileForm;
@@ -83,9 +81,6 @@ pub struct FileNotes {
     pub origin: u64,
     /// The items that gave it, innermost first.
     pub items: Vec<EachItem>,
-    /// The time that it had in its own run, if `--reuse` has dated it anew.
-    #[serde(skip)]
-    pub first_time: Option<FileTime>,
     #[serde(skip)]
     pub listing: Option<Listing>,
 }
@@ -118,21 +113,10 @@ impl FileNotes {
     pub const ANY_ARCHIVE: u64 = 1;
     /// The first bits of the origin that one call of `untar` has to itself.
     const ARCHIVE_MARK: u64 = 0x746172;
-    /// The same for a cached command or a hit, whose files keep their ties.
-    const CACHED_MARK: u64 = 0x686974;
     const CALL_BITS: u32 = 40;
-
-    /// The origin for one attempt at a command, or for a hit.
-    pub fn origin_of_attempt(random: u64, is_cached: bool) -> u64 {
-        if is_cached { Self::CACHED_MARK << Self::CALL_BITS | random >> (u64::BITS - Self::CALL_BITS) } else { random }
-    }
 
     pub fn is_version(&self) -> bool {
         self.listing.is_some_and(|listing| listing.is_version)
-    }
-
-    pub fn is_cached(&self) -> bool {
-        self.origin >> Self::CALL_BITS == Self::CACHED_MARK
     }
 
     /// The origin for the `untar` at this place in the running graph.

@@ -303,6 +303,9 @@ impl World<'_> {
             Memo::Started { subject, .. } => {
                 return drop(self.cache.0.borrow_mut().entries.remove(&Entry::Noted(subject.identity)));
             }
+            Memo::Unheard => {
+                return self.cache.0.borrow_mut().entries.retain(|entry, _| !matches!(entry, Entry::Noted(_)));
+            }
             Memo::Ended { finished: None, .. } => return,
             Memo::Ended { finished: Some(finished), .. } => *finished,
         };

@@ -37,17 +37,10 @@ fn trees(folder: &Folder) -> usize {
 fn a_later_run_gets_the_kept_files_and_every_change() {
     for option in OPTIONS {
         let folder = project();
-        let body = shards(
-            option,
-            &format!("./tool; stat -c '%i %w' 5/f50; {SURVEY}; mv 3 4/moved; echo x > 5/made"),
-            1,
-            "engine()",
-        );
+        let body = shards(option, &format!("./tool; {SURVEY}; mv 3 4/moved; echo x > 5/made"), 1, "engine()");
         let run = || {
-            let printed = folder.start_body(&body, SCRATCH).succeeds().text().to_owned();
-            let (birth, survey) = printed.split_once('\n').unwrap();
-            assert_eq!(survey, in_app(&folder, SURVEY));
-            birth.to_owned()
+            assert_eq!(folder.start_body(&body, SCRATCH).succeeds().text(), in_app(&folder, SURVEY));
+            in_app(&folder, "stat -c '%i %w' ../host/osb1-*/tree-*/files/5/f50")
         };
         let birth = run();
         assert!(!folder.files("host").iter().any(|path| path.ends_with("made")));
@@ -170,14 +163,19 @@ fn the_caches_key_has_the_content_and_the_order_of_times() {
 }
 
 #[test]
-fn a_cached_command_gets_a_checkouts_files_with_no_ties() {
-    let folder = Folder::new();
-    for n in 100..400 {
-        folder.write(&format!("app/{n}"), "");
-        set_modified(&folder.path(&format!("app/{n}")), n / 50 * 4_000_000).unwrap();
+fn a_cached_command_gets_the_true_ties_of_its_files_and_the_key_has_them() {
+    for source in [r#"read_files("app/**")"#, r#"read_files("app/**") | filter(f => f.path != "")"#] {
+        let folder = Folder::new();
+        let body = format!(r#"sh("stat -c %y * | uniq | wc -l", files: {source}, cache: true) on engine() | stdout()"#);
+        folder.write("p.flow", format!("treatment main() {{ {body} }}"));
+        for (tied, printed) in [(50, "6\n"), (100, "3\n")] {
+            for n in 100..400 {
+                folder.write(&format!("app/{n}"), "");
+                set_modified(&folder.path(&format!("app/{n}")), n / tied * 4_000_000).unwrap();
+            }
+            assert_eq!(folder.start_file("p.flow", SCRATCH).succeeds().text(), printed);
+        }
     }
-    let body = r#"sh("stat -c %y * | uniq | wc -l", files: read_files("app/**"), cache: true) on engine() | stdout()"#;
-    assert_eq!(folder.start_body(body, SCRATCH).succeeds().text(), "300\n");
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn items_with_one_label_have_their_own_cache_folders() {
 }
 
 #[test]
-fn checkouts_whose_ties_differ_share_a_cached_result_that_is_true_of_each() {
+fn checkouts_share_a_cached_result_only_if_their_ties_are_the_same() {
     for option in ["files", "shared"] {
         let folder = Folder::new();
         let script = "tally ran > /dev/null; for pair in 'b a' 'c b' 'd c'; do set -- $pair; [ $1 -nt $2 ] && echo -n y || echo -n n; done";
@@ -57,8 +57,8 @@ fn checkouts_whose_ties_differ_share_a_cached_result_that_is_true_of_each() {
             }
             folder.start_file("p.flow", "").succeeds().text().to_owned()
         };
-        assert_eq!([run([0, 0, 4, 4]), run([0, 4, 4, 4]), run([0, 4, 8, 12])], ["yyy"; 3]);
-        assert_eq!(folder.tally("ran"), 1);
+        assert_eq!([run([0, 0, 4, 4]), run([0, 4, 4, 4]), run([0, 4, 8, 12])], ["nyn", "ynn", "yyy"]);
+        assert_eq!((run([1, 1, 9, 9]), folder.tally("ran")), ("nyn".into(), 3));
         assert_eq!([run([0; 4]), run([4, 4, 0, 8]), run([0, 0, 0, 5000])], ["nnn", "nny", "nny"]);
     }
 }
@@ -98,11 +98,10 @@ fn the_ties_of_a_cached_commands_files_are_the_same_on_a_hit() {
 
 #[test]
 fn the_ties_among_some_of_a_reused_commands_files_are_as_they_were_in_its_own_run() {
-    // The first has a long gap only among the rest, and the second only once the rest is left out.
-    for (times, expected) in [("100.004 200", "newer\n"), ("101.2 100.6", "tied\n")] {
+    for (times, expected) in [("100.004 200", "newer\n"), ("100 100.004", "tied\n")] {
         let folder = Folder::new();
         let body = format!(
-            r#"let made = bytes("x") | sh("cat; set {times}; touch -d @100 a b; touch -d @$1 c; touch -d @$2 d", keep: ["*"])
+            r#"let made = bytes("x") | sh("cat; set {times}; touch -d @100 a; touch -d @$1 b; touch -d @$2 c d", keep: ["*"])
             let some = made.files | filter(f => f.path != "d")
             sh("[ b -nt a ] && echo newer || echo tied", files: some, cache: true) | stdout()"#
         );
@@ -115,10 +114,10 @@ fn the_ties_among_some_of_a_reused_commands_files_are_as_they_were_in_its_own_ru
 
 #[test]
 fn a_reused_commands_ties_are_as_they_were_in_its_own_run() {
-    for (last, expected) in [("100.004", "newer\n"), ("200", "tied\n")] {
+    for (second, expected) in [("100.004", "newer\n"), ("100", "tied\n")] {
         let folder = Folder::new();
         let body = format!(
-            r#"let made = bytes("x") | sh("cat; touch -d @100 a b; touch -d @{last} c", keep: ["*"])
+            r#"let made = bytes("x") | sh("cat; touch -d @100 a; touch -d @{second} b; touch -d @100.008 c", keep: ["*"])
             sh("[ b -nt a ] && echo newer || echo tied", files: made.files, cache: true) | stdout()"#
         );
         let first = folder.start_body(&body, "").succeeds();

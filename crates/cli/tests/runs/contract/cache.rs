@@ -377,7 +377,7 @@ fn a_cache_in_object_storage_hits_and_keeps_to_its_limit() {
             assert!(ended.text() == n.to_string().repeat(size));
             outcomes(&ended) == ["cached"]
         };
-        let is_entry = |key: &String| !key.contains("last-") && !key.ends_with("/.offshoot-folder");
+        let is_entry = |key: &String| key.rsplit('/').next().is_some_and(|name| name.len() == 64);
         let entries = || Vec::from_iter(keys("cache/results-1").into_iter().filter(is_entry));
         assert!(!hits(1, 20_000_000) && hits(1, 20_000_000));
         put(&format!("cache/results-1/{}", entries()[0].rsplit('/').next().unwrap()), b"something else");

@@ -99,15 +99,21 @@ fn only_an_input_that_differs_is_newer_than_the_folders_whatever_the_clocks_say(
 #[test]
 fn cargo_builds_an_older_commit_anew_and_an_unchanged_one_not_at_all() {
     let (folder, tools) = (Folder::new(), Path::new(env!("CARGO")).parent().unwrap().display().to_string());
-    let script = format!("PATH={tools}:$PATH; cargo run --frozen 2>~/said; grep -c Compiling ~/said || true");
+    let script =
+        format!("PATH={tools}:$PATH; cargo run --frozen 2>~/said; grep -c Compiling ~/said || true; rm ~/said");
+    let build = || {
+        let folders = r#"cache_folders: ["target"], dependency_folders: ["~/.cargo"]"#;
+        let body = format!(r#"sh('''{script}''', files: read_files("src/**"), {folders}) on engine() | stdout()"#);
+        start(&folder, &body, "").succeeds().text().trim_end().to_owned()
+    };
     folder.write("src/Cargo.toml", "[package]\nname = \"app\"\nedition = \"2021\"\n[workspace]\n");
     folder.write("src/Cargo.lock", "version = 3\n\n[[package]]\nname = \"app\"\nversion = \"0.0.0\"\n");
     folder.write("src/src/main.rs", r#"fn main() { println!("newer") }"#);
-    assert_eq!(build(&folder, &script, "").0, "newer\n1");
+    assert_eq!(build(), "newer\n1");
     write_long_ago(&folder, "src/src/main.rs", r#"fn main() { println!("older") }"#);
-    assert_eq!(build(&folder, &script, "").0, "older\n1");
+    assert_eq!(build(), "older\n1");
     folder.write("src/src/main.rs", r#"fn main() { println!("older") }"#);
-    assert_eq!(build(&folder, &script, "").0, "older\n0");
+    assert_eq!(build(), "older\n0");
 }
 
 #[test]
@@ -153,6 +159,76 @@ fn runs_that_overlap_get_only_folders_that_were_made_at_their_own_paths() {
     let paths = overlap("cold");
     assert_ne!(paths[0], paths[1]);
     assert_eq!(overlap("warm"), paths.map(|path| path.repeat(2)));
+}
+
+#[test]
+fn they_come_back_only_if_the_success_left_nothing_outside_them() {
+    for (script, stray) in [
+        ("touch log", Some("`log`")),
+        ("mkdir -p empty/within", Some("`empty`")),
+        ("mkfifo pipe", Some("`pipe`")),
+        ("mkdir -p ~/stage; cp a ~/stage", Some("`~/stage`")),
+        (r#"ln -s a "$TMPDIR/link""#, Some("`$TMPDIR/link`")),
+        ("mkfifo target/pipe", Some("`target/pipe`")),
+        ("touch ~/.tool", Some("`~/.tool`")),
+        ("mkdir -p ~/.deps/in; touch ~/.deps/beside", Some("`~/.deps/beside`")),
+        (r#"touch log ~/log "$TMPDIR/log"; rm log ~/log "$TMPDIR/log""#, None),
+        ("mkdir -p ~/.tool ~/.deps/in target/empty; mkfifo ~/.deps/in/pipe", None),
+        ("mkdir reports; echo '<testsuite/>' >reports/all.xml", None),
+    ] {
+        let folder = sources();
+        let options =
+            r#"cache_folders: ["target", "~/.tool"], dependency_folders: ["~/.deps/in"], reports: ["reports/*"]"#;
+        let script = format!("tally ran >&2; {COUNT}; {script}; true");
+        let body = format!(r#"sh('''{script}''', files: read_files("src/**"), {options}) on engine() | stdout()"#);
+        let [first, second] = [(); 2].map(|()| start(&folder, &body, "").succeeds());
+        assert_eq!((second.text().trim(), folder.tally("ran")), (stray.map_or("2", |_| "1"), 2), "{script}");
+        for told in ["logs", "status"].map(|verb| folder.ask(&format!("{verb} {}", first.state))) {
+            let advice = format!("since it left {}", stray.unwrap_or_default());
+            assert_eq!(told.contains(&advice) && told.contains("`dependency_folders`"), stray.is_some(), "{told}");
+        }
+    }
+}
+
+#[test]
+fn dependencies_come_back_whatever_was_left() {
+    for others in ["", r#", cache_folders: ["build"]"#] {
+        let folder = Folder::new();
+        let body = format!(r#"sh('''{COUNT}; mktemp >&2''', dependency_folders: ["target"]{others}) | stdout()"#);
+        assert_eq!([(); 3].map(|()| start(&folder, &body, "").succeeds().text().trim().to_owned()), ["1", "2", "3"]);
+    }
+}
+
+#[test]
+fn they_are_kept_apart_by_the_repositories_that_the_run_reads() {
+    let make =
+        "for it in a b; do git init -qb main $it; touch $it/file; git -C $it add .; git -C $it commit -qm $it; done";
+    let call = |input: &str| format!(r#"sh('''{COUNT}''', {input}, dependency_folders: ["target"])"#);
+    let (direct, first) = (call("files: read_git(url)"), "let url = job.urls[0]");
+    for (body, counts) in [
+        (format!("{first}\n{direct}"), ["1", "1", "2"]),
+        (format!("{first}\nread_git(url) | tar() | {}", call("retries: 0")), ["1", "1", "2"]),
+        (format!("items(job.urls) | each(url => {direct})"), ["11", "11", "22"]),
+        (
+            format!(
+                "let urls = items(job.urls)\nurls | each(url => try {{ {direct} | text() }}.value ?? \"\" ) | each(it => bytes(it))"
+            ),
+            ["11", "11", "22"],
+        ),
+        (format!("let url = bytes(job.urls[0]) | sh(\"cat\") | text()\n{direct}"), ["1", "1", "1"]),
+    ] {
+        let folder = Folder::new();
+        crate::git_server::with_git(folder.root(), make);
+        let job = "job: { urls: List<String>, number: Int }";
+        folder.write("main.flow", format!("treatment main({job}) {{\n{body} | stdout()\n}}"));
+        let count = |(number, urls): (usize, &str)| {
+            let ended =
+                folder.start_file("main.flow", &format!(r#"job={{"urls":{urls},"number":{number}}} --scratch near"#));
+            ended.succeeds().text().replace(['\n', ' '], "")
+        };
+        let runs = [r#"["a","b"]"#, r#"["b","a"]"#, r#"["a","b"]"#].into_iter().enumerate();
+        assert_eq!(Vec::from_iter(runs.map(count)), counts, "{body}");
+    }
 }
 
 #[test]

@@ -82,8 +82,7 @@ fn only_dependencies_stay_when_a_source_has_gone() {
 #[test]
 fn a_pull_request_starts_from_mains_folders_and_results_and_changes_neither() {
     let folder = sources();
-    let script =
-        format!("{COUNT}; mkfifo target/stray; test -e target/large || head -c 2000000 /dev/urandom >target/large");
+    let script = format!("{COUNT}; test -e target/large || head -c 2000000 /dev/urandom >target/large");
     let (main, request) = ("--cache-scope main", "--cache-scope pr --cache-from gone,main");
     assert_eq!(build(&folder, &script, main).0, "1");
     let (count, log) = build(&folder, &script, request);
@@ -190,6 +189,29 @@ fn entries_are_listed_and_dropped_without_harm_to_those_that_share_their_content
     folder.ask("cache drop --all");
     assert_eq!(counts(), [0, 0, 0]);
     assert!(!folder.files(".offshoot/cache").iter().any(|name| name.contains("folders-")));
+}
+
+#[test]
+fn another_host_removes_its_copies_when_it_next_uses_the_cache_after_a_drop() {
+    let folder = Folder::new();
+    let fill = |cache: &str, words: &str| {
+        let body = format!(r#"sh("mkdir -p target; echo in-{cache} | rev >target/it", cache_folders: ["target"])"#);
+        start(&folder, &body, &format!("--cache {cache} {words}")).succeeds();
+    };
+    let copies = |text: &str| {
+        let has_text = |name: &String| String::from_utf8_lossy(&folder.read(&format!("near/{name}"))).contains(text);
+        folder.files("near").into_iter().filter(has_text).count()
+    };
+    ["one", "two"].into_iter().for_each(|cache| fill(cache, ""));
+    let before = copies("eno-ni");
+    assert!(before >= 2, "it has a slot and a stash");
+    for _ in 0..2 {
+        folder.ask("cache drop --all --cache one");
+        assert_eq!(copies("eno-ni"), before);
+        start(&folder, r#"let other = sh("true", cache_folders: ["other"])"#, "--cache one").succeeds();
+        assert_eq!([copies("eno-ni"), copies("owt-ni")], [0, before]);
+        fill("one", "");
+    }
 }
 
 /// Gives what it printed, and how many bytes the root and the other engines swapped with the bucket.

@@ -259,18 +259,15 @@ const ENLARGE: &str = "mkdir many; for n in $(seq 300); do echo $n > many/$n; do
 #[test]
 fn hosts_keep_a_large_commit_and_commands_see_no_difference() {
     let (folder, flags) = (repositories(), "--scratch scratch --cache cache");
-    let survey =
-        r"stat -c '%i %w' many/1; find . -mindepth 1 -printf '%p %y %m %T@ %l\n' | sort; cat link lib/name many/*";
+    let survey = r"find . -mindepth 1 -printf '%p %y %m %T@ %l\n' | sort; cat link lib/name many/*";
     let run = |source: &str| {
         let body = format!("sh('''{survey}''', files: {source}) on engine() | stdout()");
-        let printed = folder.start_body(&body, flags).succeeds().text().to_owned();
-        printed.split_once('\n').map(|(birth, seen)| (birth.to_owned(), seen.to_owned())).unwrap()
+        folder.start_body(&body, flags).succeeds().text().to_owned()
     };
     let births = [ENLARGE, "echo 3 > version; git rm -q many/2; git commit -qm third version many"].map(|change| {
         with_git(&folder.path("app.git"), change);
-        let (birth, seen) = run(r#"read_git("app.git")"#);
-        assert_eq!(seen, run(r#"read_git("app.git") | filter(f => f.path != "")"#).1);
-        birth
+        assert_eq!(run(r#"read_git("app.git")"#), run(r#"read_git("app.git") | filter(f => f.path != "")"#));
+        with_git(folder.root(), "stat -c '%i %w' scratch/osb1-*/tree-*/files/many/1")
     });
     assert_eq!(births[0], births[1]);
 }

@@ -1,10 +1,10 @@
 //! Lays `mounted` files out, with a *stub* in the place of each that can be fetched as it is read.
 
-use super::super::folder::{Folder, Layer};
+use super::super::folder::Folder;
 use super::super::{Attempt, Feed, Feeds, Step, failure, records};
 use super::Reader;
 use bytes::Bytes;
-use offshoot_filetree::Glob;
+use offshoot_filetree::{Glob, TreeWriter};
 use offshoot_graph::objects::{BodyPart, ObjectRange};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec, FileHeader, FileKind, Piece};
 use offshoot_os::{file_identity, path_from_bytes};
@@ -109,7 +109,7 @@ pub fn unlaid(error: io::Error) -> CommandOutcome {
 /// Writes on other threads, a batch at a time.
 struct Writer<'a> {
     attempt: &'a Attempt,
-    files: Option<(Layer, NamedTempFile)>,
+    files: Option<(TreeWriter, NamedTempFile)>,
     pieces: Vec<Piece>,
     listed: Vec<u8>,
     bytes: usize,
@@ -184,7 +184,7 @@ pub async fn lay_out(
 ) -> Step<Option<NamedTempFile>> {
     let (resources, guard) = (attempt.resources.clone(), attempt.guard.clone());
     let list = attempt.resources.on_disk(move || NamedTempFile::new_in(resources.workplace(&guard)?)).await;
-    let files = Some((Layer::new(folder, attempt.spec.cache), list.map_err(unlaid)?));
+    let files = Some((TreeWriter::new(folder.work()), list.map_err(unlaid)?));
     let mut writer = Writer { attempt, files, pieces: Vec::new(), listed: Vec::new(), bytes: 0 };
     let (mut choice, nonce) = (Choice::new(&attempt.spec).map_err(CommandOutcome::Failed)?, offshoot_os::random_id());
     let mut have_etags = true;

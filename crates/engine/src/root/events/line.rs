@@ -80,6 +80,10 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         tests: Option<offshoot_graph::Tests>,
     },
+    FoldersWithheld {
+        name: String,
+        reason: String,
+    },
     CacheMissed {
         name: String,
         reason: String,

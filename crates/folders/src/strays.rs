@@ -1,0 +1,45 @@
+//! What a success has left that no version can bring back. Its folders may hold a stamp that stands for it, so they can't either.
+
+use crate::scan::{on_disk, shown};
+use crate::tree::{Tree, ancestors};
+use crate::wish::Wish;
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+const PLACES: [&str; 3] = ["work", "home", "tmp"];
+const NAMED_MAX: usize = 5;
+
+/// Names the first few in `root`, each by its outermost new folder. `None` if there are none. What is `accounted` for doesn't count.
+pub fn find(root: &Path, wish: &Wish, accounted: [&Tree; 3]) -> io::Result<Option<String>> {
+    let known = accounted.iter().flat_map(|tree| tree.iter().map(|(path, _)| path)).chain(&wish.folders);
+    let ways = BTreeSet::from_iter(known.flat_map(|path| ancestors(path).skip(1)));
+    let (mut unlisted, mut strays) = (Vec::from(PLACES.map(Bytes::from)), BTreeSet::new());
+    while let Some(folder) = unlisted.pop() {
+        let children = match on_disk(root, &folder).read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            children => children?,
+        };
+        for child in children {
+            let (kind, name) = child.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
+            let path = Bytes::from([&folder[..], b"/", offshoot_os::os_str_bytes(&name)].concat());
+            let (is_accounted, holder) = (accounted.iter().any(|tree| tree.get(&path).is_some()), wish.holder(&path));
+            if !kind.is_dir() {
+                // A named folder must be a folder, and a version has no pipes, sockets or devices.
+                let is_saved = holder.is_some_and(|(named, _)| *named != path || !wish.folders.contains(&path))
+                    && (kind.is_file() || kind.is_symlink());
+                let is_trusted = holder.is_some_and(|(named, is_dependency)| is_dependency && *named != path);
+                strays.extend((!is_saved && !is_trusted && !is_accounted).then_some(path));
+            } else if holder.is_some() || is_accounted || ways.contains(&path) {
+                unlisted.extend(wish.may_hold_stamps(&path).then_some(path));
+            } else {
+                strays.insert(path);
+            }
+            if strays.len() > NAMED_MAX {
+                strays.pop_last();
+            }
+        }
+    }
+    Ok((!strays.is_empty()).then(|| Vec::from_iter(strays.iter().map(|path| shown(path))).join(", ")))
+}
