@@ -1,8 +1,6 @@
 # built-login-url-kept-in-state
 
-Status: open
-Part: 1
-Summary: A signed URL stays in a finished run's state if it was built from parts or read from data. A service's stored submission keeps any.
+Status: fixed
 
 - **Found by** a model, reading a fix.
 - **How it showed.** A signed URL stays in a finished run's state if it was built from parts or read from data. A service's
@@ -11,4 +9,5 @@ Summary: A signed URL stays in a finished run's state if it was built from parts
 - **Tried.** Nothing was built. No whole fix exists for parts: a signature in a parameter of its own looks like any other text.
   A service needs its submission for a rerun. `read_secret_url` avoids both.
 - **A fix to try.** for a URL from data, also replace the records if the ledger has a `Fact::Downloaded` that isn't whole.
-- **Test.** `checks/open-bugs/tests/built-login-url-kept-in-state`, which is expected to fail.
+- **Fix.** [The rule for secrets](../rule-secrets.md): such a success keeps no arguments or values, and a service encrypts parameters.
+- **Test.** `checks/cases/built-login-url-kept-in-state` and `service-keeps-plain-parameters`.

@@ -1,8 +1,6 @@
 # failed-folder-keeps-credentials
 
-Status: open
-Part: 1
-Summary: One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The key stays in the state, and `offshoot shell` gives it with no passphrase.
+Status: limit
 
 - **Found by** a model.
 - **How it showed.** One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The
@@ -13,4 +11,5 @@ Summary: One command decrypts a signing key with the run's secret, and the next,
 - **A fix to try.** leave out inputs that come from a command that had a secret. That helps only if the other two copies go
   too. And it would empty the shell of every test whose build had a token, so it may hurt more than it helps: consider
   letting a program mark such an output.
-- **Test.** `checks/open-bugs/tests/failed-folder-keeps-credentials`, which is expected to fail.
+- **Why it stays.** The program made the key an ordinary output, which `resume` needs, and nothing tells it from any other. Decrypt and sign in one command, as with `steps`.
+- **Test.** `checks/cases/failed-folder-keeps-credentials` checks that form.

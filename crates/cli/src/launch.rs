@@ -8,6 +8,7 @@ use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
+use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
 use offshoot_run::{Briefing, Cause, Ending, Options, Record};
 use std::net::TcpListener;
@@ -126,6 +127,11 @@ impl Prepared {
             offshoot_run::secrets::check_unsent(program, arguments, &sent, allowed)?;
         }
         let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
+        // The root decides, but by then it has replaced any that is live. A service's has its key.
+        if resumed && briefing.is_none() && self.ended.is_none() && !secrets.is_empty() {
+            let note = offshoot_storage::secrets_note(state).map_err(Error::invalid)?;
+            SecretHistory::of_user(&record.id).recall(note.as_deref(), &secrets)?;
+        }
         let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
         TcpListener::bind((options.listen, 0)).map_err(cannot(format!("listen on {}", options.listen)))?;
         if let Some(scratch) = &options.local.scratch {
@@ -202,7 +208,13 @@ impl Ready {
         let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
         let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
         let request = briefing.as_ref().and_then(|briefing| briefing.request);
+        let secret_history = (!secrets.is_empty()).then(|| match &briefing {
+            Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
+            None => SecretHistory::of_user(&record.id),
+        });
         let launch = Launch {
+            secret_history,
+            was_given_login: record.arguments.iter().any(|argument| offshoot_run::secrets::has_login(argument)),
             ended,
             secrets,
             orchestrator,

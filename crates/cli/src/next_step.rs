@@ -39,7 +39,9 @@ fn new_run(state: &Path, reuses: bool) -> Option<String> {
     let options = options.words().filter(|option| !option.starts_with("--reuse="));
     let argument = |argument: &String| match argument.split_once('=') {
         // A shell refuses the line until the user has filled this in.
-        Some((name, value)) if is_secret_url(value) => format!("{name}=\"${{{name}:?give this URL again}}\""),
+        Some((name, value)) if offshoot_run::secrets::has_login(value) => {
+            format!("{name}=\"${{{name}:?give this URL again}}\"")
+        }
         _ => pair(argument),
     };
     let pairs = record.arguments.iter().map(argument).chain(options.map(|option| pair(&option)));
@@ -47,11 +49,4 @@ fn new_run(state: &Path, reuses: bool) -> Option<String> {
     let change = if is_here { String::new() } else { format!("cd {} && ", shell_word(&record.working_directory)) };
     let reuse = if reuses { format!(" --reuse {}", shell_word(&earlier)) } else { String::new() };
     Some(format!("{change}offshoot run {}{reuse}", words.join(" ")))
-}
-
-/// A URL's password or query may be a secret.
-fn is_secret_url(value: &str) -> bool {
-    value
-        .split_once("://")
-        .is_some_and(|(scheme, rest)| !scheme.eq_ignore_ascii_case("s3") && rest.contains(['@', '?']))
 }

@@ -19,7 +19,7 @@ pub use attempt::make_own_disk;
 pub use attempt::{Surroundings, unpack_folders};
 pub use container::{keeper_main, try_sandbox};
 pub use guard::guard_main;
-pub use mask::{ArchiveMask, Mask, MergedMask, SecretForms, masked, masked_name, noted_secret, secret_signs};
+pub use mask::{ArchiveMask, Mask, MergedMask, SecretForms, masked, masked_name};
 pub use originals::{Extent, Original};
 pub use runner::{GuardLease, Runner};
 pub use script::script_main;

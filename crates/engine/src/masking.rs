@@ -1,10 +1,10 @@
 //! Hides secrets in the messages and names that the core makes.
 
 use bytes::Bytes;
-use offshoot_commands::{SecretForms, masked, noted_secret, secret_signs};
-use offshoot_core::Secrets;
+use offshoot_commands::{SecretForms, masked};
+use offshoot_core::{Outcome, Secrets};
+use offshoot_run::secret_history::{Recalled, SecretHistory};
 use offshoot_storage::Store;
-use offshoot_treatment::Fault;
 use std::sync::Arc;
 
 /// It also closes this engine's memory to its commands, which may not have been given those secrets.
@@ -16,12 +16,23 @@ pub fn make_mask(secrets: &[Bytes]) -> offshoot_core::Mask {
     Box::new(move |text| masked_message(text, &forms).into())
 }
 
-/// Adds what the run's saved data holds of values that have since been replaced, at places that no parameter can name.
-pub fn with_earlier_secrets(mut secrets: Secrets, store: &Store) -> Result<Secrets, Fault> {
-    let signs = secret_signs(&Vec::from_iter(secrets.values().cloned()));
-    let notes = store.look_for_secrets(signs.clone())?;
-    let earlier = notes.iter().filter_map(|note| noted_secret(note)).filter(|text| !signs.contains_key(text));
-    secrets.extend(earlier.enumerate().map(|(number, text)| (format!("earlier:{number}").into(), text.into())));
+/// Adds the values that have since been replaced, at places that no parameter can name, and notes the present ones.
+/// A root that `only_ends` the run gives no saved data to any command, so it can do without them.
+pub fn with_earlier_secrets(
+    mut secrets: Secrets,
+    history: Option<SecretHistory>,
+    store: &Store,
+    only_ends: bool,
+) -> Result<Secrets, String> {
+    let Some(history) = history else { return Ok(secrets) };
+    let Recalled { earlier, note } = match history.recall(store.secrets_note(), &secrets) {
+        Err(_) if only_ends => return Ok(secrets),
+        recalled => recalled.map_err(|error| error.to_string())?,
+    };
+    if let Some(note) = note {
+        store.note_secrets(note).map_err(|fault| Outcome::from(fault).message)?;
+    }
+    secrets.extend((0..).zip(earlier).map(|(number, value)| (format!("earlier:{number}").into(), value.into())));
     Ok(secrets)
 }
 

@@ -3,30 +3,68 @@
 use std::io;
 use std::path::Path;
 
+const ALL_BUT_OWNER: u32 = 0o077;
+
 /// The mode for a copy that has no ACL, such that nobody gains by it. With an ACL, the group's bits are only a mask, and
 /// anyone whom it names may be in the group or among the others.
+/// A file with an ACL that can't be read is copied for its owner alone.
 #[cfg(target_os = "linux")]
 pub fn mode_without_acl(path: &Path, mode: u32) -> io::Result<u32> {
     use rustix::fs::{getxattr, getxattr_query};
-    use rustix::io::Errno;
     let read = |name: &str| {
         let mut acl = vec![0; getxattr_query(path, name)?];
         getxattr(path, name, &mut acl[..]).map(|length| acl[..length].to_vec())
     };
-    let denied = match read("system.posix_acl_access") {
-        Err(Errno::NOTSUP) => read("system.nfs4_acl").map(|acl| crate::bits_denied_by_nfs4_acl(&acl)),
-        posix => posix.map(|acl| bits_denied_by_acl(&acl)),
-    };
-    match denied {
-        Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS) => Ok(mode),
-        denied => Ok(mode & !denied?),
+    Ok(mode & !bits_denied_by_attributes(read)?)
+}
+
+#[cfg(target_os = "linux")]
+fn bits_denied_by_attributes(read: impl Fn(&str) -> rustix::io::Result<Vec<u8>>) -> rustix::io::Result<u32> {
+    use rustix::io::Errno;
+    type Kind = (&'static str, fn(&[u8]) -> u32);
+    /// A file system has one kind, and doesn't support the others' names.
+    const KINDS: [Kind; 6] = [
+        ("system.posix_acl_access", bits_denied_by_acl),
+        ("system.nfs4_acl", crate::bits_denied_by_nfs4_acl),
+        ("system.cifs_acl", |_| ALL_BUT_OWNER),
+        ("system.nfs4_acl_xdr", |_| ALL_BUT_OWNER),
+        ("system.ntfs_acl", |_| ALL_BUT_OWNER),
+        ("system.richacl", |_| ALL_BUT_OWNER),
+    ];
+    match KINDS.iter().map(|(name, denied)| read(name).map(|acl| denied(&acl))).find(|it| *it != Err(Errno::NOTSUP)) {
+        None | Some(Err(Errno::NODATA | Errno::NOSYS)) => Ok(0),
+        Some(Err(Errno::ACCESS | Errno::PERM | Errno::TOOBIG)) => Ok(ALL_BUT_OWNER),
+        Some(denied) => denied,
     }
 }
 
-/// Other systems' ACLs leave the mode as it is.
-#[cfg(not(target_os = "linux"))]
+/// An ACL isn't read here, so a file that has one is copied for its owner alone.
+#[cfg(target_os = "macos")]
+pub fn mode_without_acl(path: &Path, mode: u32) -> io::Result<u32> {
+    use std::ffi::{CString, c_char, c_int, c_void};
+    // From sys/acl.h.
+    const ACL_TYPE_EXTENDED: c_int = 0x100;
+    unsafe extern "C" {
+        fn acl_get_file(path: *const c_char, kind: c_int) -> *mut c_void;
+        fn acl_free(acl: *mut c_void) -> c_int;
+    }
+    let path = CString::new(path.as_os_str().as_encoded_bytes())?;
+    // SAFETY: the path is a live string.
+    let acl = unsafe { acl_get_file(path.as_ptr(), ACL_TYPE_EXTENDED) };
+    if !acl.is_null() {
+        // SAFETY: that call has just made it.
+        unsafe { acl_free(acl) };
+    } else if matches!(io::Error::last_os_error().raw_os_error(), Some(libc::ENOENT | libc::ENOTSUP | libc::EOPNOTSUPP))
+    {
+        return Ok(mode);
+    }
+    Ok(mode & !ALL_BUT_OWNER)
+}
+
+/// On Windows every file has one, which isn't read, so each is copied for its owner alone.
+#[cfg(not(any(target_os = "linux", target_os = "macos")))]
 pub fn mode_without_acl(_path: &Path, mode: u32) -> io::Result<u32> {
-    Ok(mode)
+    Ok(mode & !ALL_BUT_OWNER)
 }
 
 /// Whom an entry of an ACL is for, of those that can deny more than the mode shows.
@@ -111,4 +149,21 @@ pub fn is_link_loop(error: &io::Error) -> bool {
     #[cfg(windows)]
     const CODE: i32 = windows_sys::Win32::Foundation::ERROR_CANT_RESOLVE_FILENAME as i32;
     error.kind() == io::Error::from_raw_os_error(CODE).kind()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::io::Errno;
+
+    #[test]
+    fn an_acl_that_cannot_be_read_leaves_a_copy_to_its_owner() {
+        let denied = |kind: &str, answer: rustix::io::Result<Vec<u8>>| {
+            super::bits_denied_by_attributes(|name| if name == kind { answer.clone() } else { Err(Errno::NOTSUP) })
+        };
+        assert_eq!(denied("system.cifs_acl", Ok(vec![1])), Ok(0o077));
+        assert_eq!(denied("system.nfs4_acl", Err(Errno::ACCESS)), Ok(0o077));
+        assert_eq!(denied("system.posix_acl_access", Err(Errno::NODATA)), Ok(0));
+        assert_eq!(denied("none", Ok(Vec::new())), Ok(0));
+        assert_eq!(denied("system.posix_acl_access", Err(Errno::NOENT)), Err(Errno::NOENT));
+    }
 }

@@ -11,6 +11,8 @@ use std::{fs, io};
 
 /// Has the key to a briefing's secrets. Each has its own, which is on no disk, so a file that is left gives none away.
 const KEY_VARIABLE: &str = "OFFSHOOT_BRIEFING_KEY";
+const SECRETS_CONTEXT: &str = "offshoot briefing 1";
+const REST_CONTEXT: &str = "offshoot briefing's arguments 1";
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -29,6 +31,10 @@ pub struct Briefing {
     pub secrets: secrets::Sent,
     /// In the file, they are here instead.
     pub encrypted_secrets: Vec<u8>,
+    /// For the [history](crate::secret_history) of the run's secrets.
+    pub secret_keys: Vec<crate::secret_history::Key>,
+    /// In the file, those and the arguments are here instead.
+    pub encrypted_rest: Vec<u8>,
     /// The places of the service's own that the run may have, unless it is isolated.
     pub allowed_secrets: Option<Vec<String>>,
     /// The run is to end like this, and only its `finally` is to run.
@@ -61,10 +67,10 @@ pub struct Briefing {
     pub confinement: Option<offshoot_graph::Confinement>,
 }
 
-/// Encrypts or decrypts, with a key that is used for nothing else.
-fn apply_key(key: &str, bytes: &[u8]) -> Vec<u8> {
+/// Encrypts or decrypts, with a key that is used for nothing else in that `context`.
+fn apply_key(context: &str, key: &str, bytes: &[u8]) -> Vec<u8> {
     let mut stream = vec![0; bytes.len()];
-    blake3::Hasher::new_derive_key("offshoot briefing 1").update(key.as_bytes()).finalize_xof().fill(&mut stream);
+    blake3::Hasher::new_derive_key(context).update(key.as_bytes()).finalize_xof().fill(&mut stream);
     bytes.iter().zip(stream).map(|(byte, other)| byte ^ other).collect()
 }
 
@@ -73,9 +79,16 @@ impl Briefing {
     pub fn encrypt_secrets(&mut self, key: &str, root: &mut std::process::Command) {
         if !self.secrets.is_empty() {
             let plain = serde_json::json!(std::mem::take(&mut self.secrets)).to_string();
-            self.encrypted_secrets = apply_key(key, plain.as_bytes());
+            self.encrypted_secrets = apply_key(SECRETS_CONTEXT, key, plain.as_bytes());
             root.env(KEY_VARIABLE, key);
         }
+    }
+
+    /// The same for the arguments and the keys. Only a root of this release can read those.
+    pub fn encrypt_rest(&mut self, key: &str, root: &mut std::process::Command) {
+        let rest = serde_json::json!([std::mem::take(&mut self.arguments), std::mem::take(&mut self.secret_keys)]);
+        self.encrypted_rest = apply_key(REST_CONTEXT, key, rest.to_string().as_bytes());
+        root.env(KEY_VARIABLE, key);
     }
 
     /// It isn't synced, since each root gets its own.
@@ -92,7 +105,13 @@ impl Briefing {
             let mut briefing: Self = serde_json::from_slice(&content)?;
             if !briefing.encrypted_secrets.is_empty() {
                 let key = std::env::var(KEY_VARIABLE).map_err(io::Error::other)?;
-                briefing.secrets = serde_json::from_slice(&apply_key(&key, &briefing.encrypted_secrets))?;
+                briefing.secrets =
+                    serde_json::from_slice(&apply_key(SECRETS_CONTEXT, &key, &briefing.encrypted_secrets))?;
+            }
+            if !briefing.encrypted_rest.is_empty() {
+                let key = std::env::var(KEY_VARIABLE).map_err(io::Error::other)?;
+                (briefing.arguments, briefing.secret_keys) =
+                    serde_json::from_slice(&apply_key(REST_CONTEXT, &key, &briefing.encrypted_rest))?;
             }
             Ok(briefing)
         };

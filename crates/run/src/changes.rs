@@ -121,9 +121,9 @@ const CHANGES: &[Change] = &[
         is_used: |run| run.has_option(&[Keep, KeepOptional, Emit]),
     },
     Change {
-        since: V0_3,
-        what: "`stderr` beside a command that has secrets",
-        is_used: |run| run.mentions(&[".stderr"]) && run.commands().any(|it| !it.secrets.is_empty()),
+        since: V0_5,
+        what: "secrets",
+        is_used: |run| !run.record.has_secret_history && run.commands().any(|it| !it.secrets.is_empty()),
     },
     Change {
         since: V0_5,

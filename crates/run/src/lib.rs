@@ -13,6 +13,7 @@ pub mod project;
 mod record;
 pub mod repositories;
 pub mod residence;
+pub mod secret_history;
 pub mod secrets;
 mod sources;
 pub mod success;

@@ -15,7 +15,7 @@ const VERSION: u32 = 1;
 /// The options as the last `resume` that changed them left them. It is named for its run, like the scratch folder.
 const OPTIONS_FILE_STEM: &str = "options";
 
-/// It opens the journal, and never changes.
+/// It opens the journal, and changes only when a success drops its arguments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     /// Random, in hex.
@@ -49,6 +49,12 @@ pub struct Record {
     /// The version of the binary's own treatments, if the program calls any. Releases before 0.4.0 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub treatments: Option<String>,
+    /// Its roots keep a [history](crate::secret_history) of its secrets. Releases before 0.5.0 kept none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_secret_history: bool,
+    /// It has succeeded, and its arguments have gone, since they may have been confidential.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_concluded: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +83,11 @@ impl Record {
         Self::read(state)?.ok_or_else(|| Error::invalid(format!("`{}` holds no run. {advice}", state.display())))
     }
 
+    /// A concluded run has none, and no root will need any.
     pub fn bind_arguments(&self, program: &Program) -> Result<Vec<Value>> {
+        if self.is_concluded {
+            return Ok(Vec::new());
+        }
         offshoot_lang::bind_arguments(program, &self.arguments).map_err(Error::invalid)
     }
 

@@ -30,6 +30,17 @@ fn wrong(name: &str, why: impl std::fmt::Display) -> Error {
     Error::invalid(format!("the secret `{name}`: {why}"))
 }
 
+/// Whether an argument has a URL with a password, or a web address with any login or query, which may be a signature.
+pub fn has_login(argument: &str) -> bool {
+    argument.match_indices("://").any(|(at, _)| {
+        let scheme = argument[..at].to_ascii_lowercase();
+        let url = argument[at + 3..].split(|it: char| it.is_whitespace() || it == '"').next().unwrap_or_default();
+        let login = url.split('/').next().and_then(|authority| Some(authority.rsplit_once('@')?.0));
+        let is_web = scheme.ends_with("http") || scheme.ends_with("https");
+        login.is_some_and(|login| is_web || login.contains(':')) || is_web && url.contains('?')
+    })
+}
+
 /// Hides the variables that look like credentials from other processes, since commands may run beside this one.
 pub fn conceal_credentials() {
     const SIGNS: [&str; 6] = ["TOKEN", "SECRET", "PASSW", "_KEY", "CREDENTIAL", "WEBHOOK"];
@@ -165,7 +176,19 @@ fn as_typed(content: Vec<u8>) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use super::as_typed;
+    use super::{as_typed, has_login};
+
+    #[test]
+    fn a_password_or_the_query_of_a_web_address_is_a_login() {
+        for given in
+            ["a=HTTP://host?k", "a=https://token@host", r#"a=["s3://b/c", "https://host/?s=1"]"#, "a=postgres://u:p@h"]
+        {
+            assert!(has_login(given), "{given}");
+        }
+        for given in ["a=https://host/a@b", "a=s3://bucket/a?", "a=ssh://git@host/a", "a=what?"] {
+            assert!(!has_login(given), "{given}");
+        }
+    }
 
     #[test]
     fn a_file_means_the_same_however_it_was_saved() {

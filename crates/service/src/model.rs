@@ -59,6 +59,9 @@ pub struct Submission {
     pub service_url: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub origin: Origin,
+    /// A stored one has this in place of `parameters`, until they are asked for.
+    #[serde(skip)]
+    pub encrypted_parameters: String,
 }
 
 /// What a submitter's machine adds to a submission.
@@ -79,6 +82,8 @@ pub struct Origin {
 
 /// An origin is stored as this option, since replicas of 0.3.0 can read no submission with a further field.
 const ORIGIN_OPTION: &str = "(origin)";
+/// So are encrypted parameters. An earlier release refuses to run a submission with it.
+const PARAMETERS_OPTION: &str = "(parameters)";
 
 /// How a new run differs from the one whose submission it repeats.
 #[derive(Default, Deserialize, ToSchema)]
@@ -179,6 +184,9 @@ impl Submission {
         if !is_default(&self.origin) {
             stored.options.insert(ORIGIN_OPTION.into(), serde_json::json!(self.origin).to_string());
         }
+        if !self.encrypted_parameters.is_empty() {
+            stored.options.insert(PARAMETERS_OPTION.into(), self.encrypted_parameters.clone());
+        }
         serde_json::to_string(&stored).expect("a submission is plain data")
     }
 
@@ -186,7 +194,8 @@ impl Submission {
         let read = || -> serde_json::Result<_> {
             let mut stored: Self = serde_json::from_str(json)?;
             let origin = stored.options.remove(ORIGIN_OPTION).map(|json| serde_json::from_str(&json)).transpose()?;
-            Ok(Self { origin: origin.unwrap_or_default(), ..stored })
+            let encrypted_parameters = stored.options.remove(PARAMETERS_OPTION).unwrap_or_default();
+            Ok(Self { origin: origin.unwrap_or_default(), encrypted_parameters, ..stored })
         };
         read().map_err(crate::Error::cannot("read the queue's database"))
     }
@@ -316,7 +325,7 @@ pub struct RunProgram {
     /// The name of the file that holds `main`.
     pub program: String,
     pub files: BTreeMap<String, String>,
-    /// Each is `NAME=VALUE`. Only a token that may submit gets them, since a URL among them may hold a password.
+    /// Each is `NAME=VALUE`. Only a token that may submit gets them, since a URL among them may hold a password. They may have gone with their key.
     pub parameters: Option<Vec<String>>,
     /// The same for those that were left to their defaults, if the program still compiles. `none` is `NAME` alone.
     pub defaults: Option<Vec<String>>,

@@ -18,7 +18,6 @@ use std::collections::BTreeMap;
 const SHARE_SINKS_MIN: usize = 8;
 
 pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<()> {
-    crate::sightings::look_at(root, record)?;
     let mut newest = BTreeMap::<u64, SinkState>::new();
     for ack in acks {
         let state: SinkState = decode(ack)?;

@@ -8,6 +8,7 @@
 mod builtins;
 mod claims;
 mod commit;
+mod confidential;
 pub mod confinement;
 mod copying;
 mod encoding;
@@ -27,7 +28,6 @@ mod remote;
 mod rivals;
 mod root;
 mod seal;
-mod sightings;
 mod sinks;
 mod sources;
 mod staging;
@@ -52,7 +52,7 @@ pub use remote::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, l
 pub use sinks::stored::StoredStream;
 pub use sinks::{OWN_STDOUT_VARIABLE, PipeReader, mend_own_stdout, own_stdout_start, restart_own_stdout};
 pub use status::{
-    OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run,
+    OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
     stdout_offset, written_paths,
 };
 pub use store::{Observer, OutputEvent, Recovered, Store};

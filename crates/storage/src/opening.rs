@@ -1,11 +1,13 @@
 //! Becoming a run's next root. Whatever could refuse that is checked before anything is published, or anyone stopped.
 
 use crate::claims::STDOUT;
+use crate::confidential::Confidential;
 use crate::error::{Context, Error, Result, fail};
 use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Journal, Summary};
 use crate::lost_disks::LostDisks;
 use crate::own_folder::{self, moved};
+use crate::remote::Fact;
 use crate::remote::{Audited, Mirror};
 use crate::root::{LostBase, Root};
 use crate::sinks::{
@@ -115,7 +117,7 @@ impl Recalled {
         let (mut closed, folder) = (ClosedFolders::new(&folder.path), Arc::new(folder));
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
-        let (mut stored_bytes, mut placed) = (0, BTreeMap::new());
+        let (mut stored_bytes, mut placed, mut has_read_login) = (0, BTreeMap::new(), false);
         let (journal, header, mut summary) = Journal::open(&folder, |entry| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
@@ -136,14 +138,17 @@ impl Recalled {
             Entry::Relinked { file, changed_ns } => relinked.recall(*file, *changed_ns),
             Entry::Area(area) => areas.push(moved(area)),
             Entry::Folders(folders) => folders.iter().for_each(|(path, mode)| closed.note(&path, mode)),
-            entry => identities.recall(entry),
+            entry => {
+                has_read_login |= matches!(entry, Entry::Remote(Fact::Downloaded { is_whole: false, .. }));
+                identities.recall(entry)
+            }
         })?;
         summary.sinks.values_mut().for_each(|sink| sink.staging = path_bytes(&moved(&sink.staging)).into());
         folder.quota.set_allowance(stored_bytes);
         let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
         (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), Arc::new(summary.seal.into()));
         root.placed = placed;
-        *root.sightings.noted.lock() = std::mem::take(&mut summary.sighted);
+        root.confidential = Confidential::recalled(summary.secrets.take(), has_read_login);
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
         Ok(Self { root, summary, run: header.run, untidy, last_acks })
     }

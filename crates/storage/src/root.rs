@@ -74,7 +74,7 @@ pub struct Root {
     pub seal: Arc<Mutex<Option<Seal>>>,
     /// By their places.
     pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
-    pub sightings: crate::sightings::Sightings,
+    pub confidential: crate::confidential::Confidential,
     pub stdin: Arc<Intake>,
     pub stdout: Arc<Printer>,
 }
@@ -123,7 +123,7 @@ impl Root {
             source_starts: OnceLock::new(),
             seal: Arc::default(),
             secrets: OnceLock::new(),
-            sightings: Default::default(),
+            confidential: Default::default(),
             stdin: Arc::default(),
             stdout: Arc::default(),
         }

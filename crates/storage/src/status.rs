@@ -82,6 +82,14 @@ pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
     Ok(last_root(dir)?.map(|(run, _)| run))
 }
 
+/// As [`crate::Store::secrets_note`]. The run may be live.
+pub fn secrets_note(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
+    if Location::is_object(path_bytes(dir)) {
+        return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| secrets_note(copy.path()));
+    }
+    Ok(journal::read_if_begun(dir, |_| {})?.and_then(|(_, summary)| summary.secrets))
+}
+
 /// Whether a root has been at a state in object storage.
 pub fn has_record(url: &Path) -> Result<bool, Error> {
     Ok(Mirror::exists(url)?)

@@ -153,7 +153,6 @@ impl Store {
     pub fn append(&self, record: &[u8], sync: bool) -> Result<(), Fault> {
         let root = self.root()?;
         if root.keeps_records {
-            crate::sightings::look_at(root, record)?;
             root.journal.append(&Entry::Record(record))?;
         }
         if sync { self.sync() } else { Ok(()) }

@@ -85,6 +85,8 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         url: args.url.clone().unwrap_or_default(),
         announces_take_overs: briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some()),
         treatments: treatments.version_for(&program)?,
+        has_secret_history: true,
+        is_concluded: false,
     };
     crate::own_run::begin(state, &record, briefing.is_some());
     record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program))?;

@@ -131,6 +131,7 @@ fn the_queue_of_0_4_0_opens_whole_and_goes_on() {
     let again = ["submit", "queued.flow", "label=nightly-of-0.4.0", "--upload=in", "--key=nightly", "--download=got"];
     assert_contains(service.command(&again, 0).1, QUEUED);
     assert_eq!(service.read("got/out"), "nightly-of-0.4.0\nuploaded\n");
+    assert_eq!(service.get(&format!("/v1/runs/{QUEUED}/program"))["parameters"][0], "label=nightly-of-0.4.0");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use serde_json::Value;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// Hiding anything shorter, such as a lone brace, would garble the log and hide nothing.
 pub const PART_BYTES_MIN: usize = 4;
@@ -206,25 +206,6 @@ fn values(secrets: &[Bytes]) -> Vec<Vec<u8>> {
 /// Each counts by itself, since tools indent lines and change their ends.
 fn lines(value: &[u8]) -> impl Iterator<Item = &[u8]> {
     value.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii)
-}
-
-/// What shows that data holds a secret or a part of one, each with a note of the text that it gives away. Notes are in
-/// base64, so that none is plainer than the data.
-pub fn secret_signs(secrets: &[Bytes]) -> BTreeMap<Vec<u8>, Vec<u8>> {
-    let note = |text: &[u8]| BASE64_STANDARD_NO_PAD.encode(text).into_bytes();
-    let mut signs = BTreeMap::new();
-    for value in &values(secrets) {
-        let encoded = in_base64(value.trim_ascii()).filter(|letters| letters.len() >= FRAGMENT_BYTES);
-        signs.extend(encoded.map(|letters| (letters, note(value))));
-        let parts = lines(value).chain(secret_words(value)).chain([&value[..]]);
-        signs.extend(parts.filter(|part| part.len() >= PART_BYTES_MIN).map(|part| (part.into(), note(part))));
-    }
-    signs
-}
-
-/// The text of a note of [`secret_signs`].
-pub fn noted_secret(note: &[u8]) -> Option<Vec<u8>> {
-    BASE64_STANDARD_NO_PAD.decode(note).ok()
 }
 
 fn add_strings(json: Value, strings: &mut Vec<Vec<u8>>) {

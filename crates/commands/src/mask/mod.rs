@@ -8,7 +8,7 @@ mod openings;
 mod wrapping;
 
 pub use archive::ArchiveMask;
-pub use forms::{SecretForms, noted_secret, secret_signs};
+pub use forms::SecretForms;
 pub use merged::MergedMask;
 
 use bytes::Bytes;

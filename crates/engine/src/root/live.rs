@@ -141,7 +141,7 @@ impl Live {
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
         let past = launch.past.filter(|_| forecast.can_learn());
         past.iter().for_each(|past| forecast.recall(past.load()));
-        let hidden = with_earlier_secrets(launch.secrets, &root.store).map_err(|fault| Outcome::from(fault).message)?;
+        let hidden = with_earlier_secrets(launch.secrets, launch.secret_history, &root.store, launch.ended.is_some())?;
         let secrets = Vec::from_iter(hidden.values().cloned());
         let (state, incarnation) = (&root.state, incarnation.into());
         let custody = match root.store.can_be_taken_over() {
@@ -177,7 +177,7 @@ impl Live {
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let is_endless = program.may_be_endless();
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
-        let has_login = super::conclusion::has_login(&arguments);
+        let has_login = launch.was_given_login;
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
         let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
@@ -322,7 +322,8 @@ impl Live {
             tokio::join!(runner.shutdown(loss.is_none()), engines, root.presence().control.close())
         });
         drop(local);
-        cache.close(outcome.status != Status::Succeeded || !has_secrets);
+        let is_confidential = has_secrets || has_login || root.store.has_read_login();
+        cache.close(outcome.status != Status::Succeeded || !is_confidential);
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
         if let Some(Err(error)) = past.zip(core.experience(is_whole)).map(|(file, past)| file.save(past)) {
             crate::warn(format!("cannot keep this run's durations in the cache: {error}"));
@@ -352,7 +353,7 @@ impl Live {
         if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {
             crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
-        if outcome.status == Status::Succeeded && (has_secrets || has_login) {
+        if outcome.status == Status::Succeeded && is_confidential {
             super::conclusion::replace_records(&root.store, &outcome);
         }
         if outcome.status == Status::Succeeded

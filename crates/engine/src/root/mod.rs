@@ -92,6 +92,10 @@ pub struct Launch {
     pub program: Program,
     pub arguments: Vec<Value>,
     pub secrets: Secrets,
+    /// If it has any.
+    pub secret_history: Option<offshoot_run::secret_history::SecretHistory>,
+    /// Whether an argument [has one](offshoot_run::secrets::has_login).
+    pub was_given_login: bool,
     /// Its sources and sinks must be those of [`Root::store`].
     pub registry: Registry,
     /// Where relative paths start.

@@ -123,18 +123,26 @@ pub async fn program(
 ) -> Result<Json<RunProgram>> {
     let (run, _) = app.runs.find(&id).await?;
     let (parameters, program, files, secrets) = match submission_of(&app, &id).await? {
-        Some(submission) => {
-            (submission.arguments(), submission.program, submission.files, submission.secrets.into_keys().collect())
-        }
+        Some(submission) => (
+            app.runs.queue()?.arguments_of(&id, &submission),
+            submission.program,
+            submission.files,
+            submission.secrets.into_keys().collect(),
+        ),
         None => {
             let _permit = app.inspections.acquire().await;
             let record = blocking(move || record_of(&run).map_err(|error| Error::Conflict(error.to_string()))).await?;
-            (record.arguments, record.sources.main, record.sources.files, record.sent_secrets)
+            (
+                Some(record.arguments).filter(|_| !record.is_concluded),
+                record.sources.main,
+                record.sources.files,
+                record.sent_secrets,
+            )
         }
     };
-    if holder.right != Right::Write {
+    let Some(parameters) = parameters.filter(|_| holder.right == Right::Write) else {
         return Ok(Json(RunProgram { program, files, parameters: None, defaults: None, secrets: Vec::new() }));
-    }
+    };
     let given = parameters.clone();
     let defaults = with_compiled(&app, &id, move |compiled| offshoot_lang::default_arguments(compiled, &given).ok());
     Ok(Json(RunProgram {

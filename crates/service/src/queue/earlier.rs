@@ -42,6 +42,10 @@ impl Queue {
         let (earlier, kept) =
             self.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?))).await?;
         let earlier = earlier.ok_or_else(|| Error::Conflict("another service has this run's submission".into()))?;
+        let earlier = match self.keys.decrypt_parameters(&run.id, earlier.clone()) {
+            Err(_) if parameters.is_some() => Submission { encrypted_parameters: String::new(), ..earlier },
+            decrypted => decrypted?,
+        };
         // Other parameters could send a secret anywhere.
         let mut kept = if run.owner == owner.name {
             self.keys.secrets_sent_by(owner, self.is_known_by_name(owner).await?, &run.id, &kept)?

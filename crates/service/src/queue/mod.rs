@@ -15,6 +15,7 @@ mod new_ids;
 mod older_runs;
 mod opening;
 mod pairing;
+mod parameters;
 mod reasons;
 mod recent_parts;
 mod repeats;
@@ -39,6 +40,7 @@ mod webhook;
 pub use admission::compile;
 pub use database::Address;
 pub use rows::{Key, Owner};
+pub use secrets::lost_key;
 pub use team_names::{Bearer, Bearers};
 pub use uploads::Uploads;
 pub use waiting::approvals;
@@ -192,6 +194,7 @@ impl Queue {
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
+        tokio::spawn(parameters::keep_encrypted(queue.clone()));
         tokio::spawn(waiting::keep_waking(queue.clone()));
         tokio::spawn(webhook::keep_telling(queue.clone()));
         Ok(queue)
@@ -414,7 +417,7 @@ impl Queue {
             Request::Submit(submission) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
                 self.options.state.as_ref().map(|prefix| format!("{prefix}/{id}")),
-                Some(submission.to_stored()),
+                Some(self.keys.encrypt_parameters(&id, submission.clone())?.to_stored()),
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
@@ -556,7 +559,12 @@ impl Queue {
         Ok(self.row(id).await?.run)
     }
 
-    /// Without its secrets.
+    /// `None` if their key is lost.
+    pub fn arguments_of(&self, id: &str, stored: &Submission) -> Option<Vec<String>> {
+        self.keys.decrypt_parameters(id, stored.clone()).ok().map(|submission| submission.arguments())
+    }
+
+    /// Without its secrets, and with its parameters as they are stored.
     pub async fn submission(&self, id: &str) -> Result<Option<Submission>> {
         let id = id.to_owned();
         self.database.read(move |db| rows::submission(db, &id)).await

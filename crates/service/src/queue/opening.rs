@@ -15,7 +15,7 @@ use std::time::Duration;
 const SQLITE_FILE: &str = "queue.db";
 /// A setting that is there once the service, or any replica, has had `--isolate`.
 const ISOLATE: &str = "isolate";
-const KEY_LOOK_PERIOD: Duration = Duration::from_secs(1);
+pub const KEY_LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<String>) -> Result<Database> {
     let Some((url, prefix)) = options.database.as_deref().zip(options.shared_state()) else {

@@ -69,6 +69,12 @@ pub fn can_another_start(db: &dyn Db, replica: &str, release: &str) -> Result<bo
     Ok(!db.query(sql, values![replica, format!(",{release},")])?.is_empty())
 }
 
+/// Whether any replica can't start this release's runs.
+pub fn has_other_release(db: &dyn Db) -> Result<bool> {
+    let own = format!(",{},", offshoot_orchestrator::protocol::VERSION);
+    Ok(!db.query("SELECT id FROM replicas WHERE instr(releases, ?1) = 0", values![own])?.is_empty())
+}
+
 pub fn count(db: &dyn Db) -> Result<u32> {
     Ok(db.column("SELECT count(*) FROM replicas", &[])?[0])
 }

@@ -190,7 +190,7 @@ pub fn get_each(db: &dyn Db, ids: &[&str]) -> Vec<Result<Row>> {
     ids.iter().map(row).collect()
 }
 
-/// Without its secrets.
+/// Without its secrets, and with its parameters as they are stored.
 pub fn submission(db: &dyn Db, id: &str) -> Result<Option<Submission>> {
     let json = db.column::<String>("SELECT json FROM submissions WHERE id = ?1", values![id])?.pop();
     json.as_deref().map(Submission::from_stored).transpose()
@@ -254,7 +254,8 @@ pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row
     let (team, given) = key.split_once('\n').unzip();
     let sql = "SELECT * FROM runs WHERE idempotency_key = ?1 OR idempotency_key = ?2 AND team IN (?3, '')";
     let Some(row) = all(db, sql, values![key, given, team])?.pop() else { return Ok(None) };
-    if row.digest != digest && submission(db, &row.run.id)?.is_none_or(|earlier| earlier.digest() != digest) {
+    let differs = |earlier: Submission| !earlier.encrypted_parameters.is_empty() || earlier.digest() != digest;
+    if row.digest != digest && submission(db, &row.run.id)?.is_none_or(differs) {
         return Err(Key::conflict(&row.run.id));
     }
     Ok(Some(row))

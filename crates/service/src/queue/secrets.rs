@@ -63,6 +63,12 @@ impl Keys {
         keys.map(|key| RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits"))
     }
 
+    /// What a run's root encrypts the history of its secrets with.
+    pub fn for_run(&self, id: &str) -> Vec<offshoot_run::secret_history::Key> {
+        let derive = |token| blake3::derive_key("offshoot run's secrets 1", format!("{id} {token}").as_bytes());
+        self.tokens().iter().map(derive).collect()
+    }
+
     /// The result can be decrypted only for the same `owner`.
     pub fn encrypt(&self, owner: &str, text: &str) -> Result<String> {
         let (key, mut bytes) = (self.current().next().expect("there is a key"), text.as_bytes().to_vec());
@@ -115,8 +121,7 @@ impl Keys {
         if stored.is_empty() {
             return Ok(Sent::new());
         }
-        let advice = format!("put back the service's `{KEY_FILE}` or its --secrets-key-file, and resume the run");
-        let lost = || Error::Invalid(format!("the run's secrets were encrypted with another key: {advice}"));
+        let lost = || Error::Invalid(lost_key("secrets"));
         from_json(&self.decrypt(id, stored).ok_or_else(lost)?)
     }
 
@@ -128,6 +133,11 @@ impl Keys {
         }
         Ok(!plain.is_empty())
     }
+}
+
+pub fn lost_key(what: &str) -> String {
+    let advice = format!("put back the service's `{KEY_FILE}` or its --secrets-key-file, and resume the run");
+    format!("the run's {what} were encrypted with another key: {advice}")
 }
 
 /// The first replica to ask makes it.

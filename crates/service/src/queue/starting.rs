@@ -28,6 +28,7 @@ impl Queue {
             has_replicas: self.is_shared(),
             confinement: options.teams.confinement_of(&run.team),
             allowed_secrets: options.teams.secrets_allowed_to(&run.team),
+            secret_keys: self.keys.for_run(&run.id),
             memory_max: options.memory_max,
             spool_max: options.spool_max,
             cache: options.cache.clone(),
@@ -41,6 +42,7 @@ impl Queue {
     pub(super) fn suits_a_host(&self, assignment: &Assignment) -> bool {
         let submission = assignment.submission.as_ref().filter(|_| assignment.was_accepted_as_movable);
         assignment.term.is_some()
+            && submission.is_some_and(|it| it.encrypted_parameters.is_empty())
             && submission.is_some_and(|it| admission::is_self_contained(it, assignment.edition, &self.registry))
     }
 

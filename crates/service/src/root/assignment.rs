@@ -59,6 +59,9 @@ pub struct Assignment {
     pub was_accepted_as_movable: bool,
     pub confinement: Option<Confinement>,
     pub allowed_secrets: Option<Vec<String>>,
+    /// As in a [`Briefing`]. They open nothing of any other run.
+    #[serde(default)]
+    pub secret_keys: Vec<offshoot_run::secret_history::Key>,
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
     pub cache: Option<PathBuf>,
@@ -107,6 +110,9 @@ impl Assignment {
         self.make_own_folder(site, is_new)?;
         let (mut command, mut briefing) = (Command::new(site.program), self.briefing(site));
         match &self.submission {
+            Some(submission) if is_new && !submission.encrypted_parameters.is_empty() => {
+                return Err(Error::Invalid(crate::queue::lost_key("parameters")));
+            }
             Some(submission) if is_new => {
                 // A root that died at once may have left names that a new run refuses.
                 offshoot_run::folder::remove_run(&folder.local_state);
@@ -125,9 +131,15 @@ impl Assignment {
                 self.add_service_options(&mut command, site).arg(&self.state)
             }
         };
-        // A run that an earlier release accepted may get a root of that release, which reads only plain ones.
-        if self.edition >= Release::V0_4 || site.release == offshoot_orchestrator::protocol::VERSION {
-            briefing.encrypt_secrets(&crate::tokens::new_token()?, &mut command);
+        // A run that an earlier release accepted may get a root of that release. 0.3.0 reads only a plain briefing.
+        let (key, is_own_release) =
+            (crate::tokens::new_token()?, site.release == offshoot_orchestrator::protocol::VERSION);
+        if is_own_release || self.edition >= Release::V0_4 {
+            briefing.encrypt_secrets(&key, &mut command);
+        }
+        if is_own_release {
+            briefing.secret_keys = self.secret_keys.clone();
+            briefing.encrypt_rest(&key, &mut command);
         }
         briefing.write(&folder.briefing()).map_err(Error::cannot_write("brief the root"))?;
         let stdout = if briefing.outbox.is_some() {

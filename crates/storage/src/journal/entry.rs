@@ -113,8 +113,8 @@ pub enum Entry<'a> {
         record: &'a [u8],
         acks: Vec<SinkState>,
     },
-    /// A secret, or a part of one, that a record or a stored stream holds.
-    Sighted(Vec<u8>),
+    /// Every value that the run's secrets have had, encrypted. It replaces any earlier one. 0.4.0 noted other things here.
+    Secrets(Vec<u8>),
 }
 
 impl Entry<'_> {
@@ -170,7 +170,7 @@ pub struct Summary {
     pub piping: Option<Piping>,
     pub printed_file: Option<PrintedFile>,
     pub seal: Option<Seal>,
-    pub sighted: BTreeSet<Vec<u8>>,
+    pub secrets: Option<Vec<u8>>,
     pub sinks: BTreeMap<u64, OpenSink>,
 }
 
@@ -225,7 +225,7 @@ impl Summary {
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Sealed(seal) => self.seal = Some(*seal),
-            Entry::Sighted(text) => _ = self.sighted.insert(text.clone()),
+            Entry::Secrets(note) => self.secrets = Some(note.clone()),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => {
@@ -264,7 +264,7 @@ impl Summary {
             .chain(self.printed_file.map(Entry::PrintingTo))
             .chain(self.piping.map(|piping| Entry::Piped(0, piping)))
             .chain(self.seal.map(Entry::Sealed))
-            .chain(self.sighted.into_iter().map(Entry::Sighted))
+            .chain(self.secrets.map(Entry::Secrets))
             .chain(sinks)
             .chain(self.has_succeeded.then_some(Entry::Succeeded))
     }

@@ -118,7 +118,7 @@ impl crate::Store {
     pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let root = self.root()?;
         let revise = |summary: &mut Summary| {
-            summary.sighted.clear();
+            summary.secrets = None;
             if let Some(header) = &mut summary.header {
                 revise_run(&mut header.run);
             }

@@ -177,7 +177,12 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             .claim(root)
             .and_then(|()| Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob).note_once(root))
             .map(done)?,
-        Question::Downloads { name, is_whole } => Fact::Downloaded { name, is_whole }.note_once(root).map(done)?,
+        Question::Downloads { name, is_whole } => {
+            if !is_whole {
+                root.confidential.note_login();
+            }
+            Fact::Downloaded { name, is_whole }.note_once(root).map(done)?
+        }
         Question::FirstSeen { key, value } => root.identities.lock().first_seen(&root.journal, key, value)?,
         Question::StagesPiece { object, step, is_wanted } => {
             super::upload::joining::decide(root, &object, step, is_wanted)?

@@ -10,7 +10,6 @@ use crate::folder::DATA;
 use crate::journal::Entry;
 use crate::prefix::{Prefix, checksum};
 use crate::root::Root;
-use crate::sightings::Tail;
 use crate::staging::{Segmented, Segments, read_segments};
 use crate::syncs::Syncs;
 use bytes::Buf;
@@ -103,12 +102,11 @@ impl StoredStream {
 
 pub struct Stored {
     segmented: Segmented,
-    tail: Tail,
 }
 
 impl Stored {
     pub fn new(root: &Root, state: &SinkState) -> Self {
-        Self { segmented: Segmented::new(root, state.id), tail: Tail::default() }
+        Self { segmented: Segmented::new(root, state.id) }
     }
 }
 
@@ -117,8 +115,7 @@ impl Stager for Stored {
         self.segmented.rewind(acknowledged.log, to.log)
     }
 
-    fn stage(&mut self, root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
-        self.tail.look_at(root, piece.parts().1)?;
+    fn stage(&mut self, _root: &Root, state: &mut SinkState, piece: &Piece) -> Result<()> {
         write_piece(&mut self.segmented, &mut state.log, piece)
     }
 

@@ -50,7 +50,13 @@ fn a_key_printed_a_byte_at_a_time_is_in_no_log_or_record() {
 
 #[test]
 fn a_replaced_secret_stays_hidden_while_saved_outputs_hold_it() {
-    for (save, show) in [("cat", "cat"), ("base64", "base64 -d"), ("cat <(seq 200000) -", "tail -1")] {
+    for (save, show) in [
+        ("cat", "cat"),
+        ("base64", "base64 -d"),
+        ("base64 -w5", "base64 -d"),
+        ("gzip", "gunzip <"),
+        ("cat <(seq 200000) -", "tail -1"),
+    ] {
         let program = r#"treatment main(word: Secret) {
             let login = sh('''echo "user:$WORD" | SAVE > config''', env: { WORD: word }, keep: ["config"], once: true)
             sh('''SHOW config >&2; [ "$WORD" = third-one ]''', files: login.files, env: { WORD: word }) on engine()
@@ -59,7 +65,7 @@ fn a_replaced_secret_stays_hidden_while_saved_outputs_hold_it() {
         folder.write("word", first);
         let state =
             folder.start(&program.replace("SAVE", save).replace("SHOW", show), "word=file:word").ends("failed").state;
-        if save == "base64" {
+        if save.starts_with("base64") {
             assert_hidden("the journal", &folder.read(&format!("{state}/journal")));
         }
         for (word, status) in [("second-one", "failed"), ("third-one", "succeeded")] {
@@ -69,6 +75,40 @@ fn a_replaced_secret_stays_hidden_while_saved_outputs_hold_it() {
         assert!(folder.ask(&format!("logs {state}")).contains("user:***"));
         folder.files(".").iter().for_each(|path| assert_hidden(path, &folder.read(path)));
     }
+}
+
+#[test]
+fn without_its_key_a_run_goes_on_only_with_the_secrets_that_it_last_had() {
+    let folder = Folder::new();
+    folder.write(
+        "p.flow",
+        r#"treatment main(word: Secret) {
+            let login = sh('''echo "user:$WORD" | gzip > config''', env: { WORD: word }, keep: ["config"], once: true)
+            sh('''gunzip < config >&2; tally tries; false''', files: login.files)
+        }"#,
+    );
+    let said = |line: &str, settings: &str, word: &str, code| {
+        let mut root = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        let output = root
+            .args(line.split(' '))
+            .env("XDG_CONFIG_HOME", folder.path(settings))
+            .env("WORD", word)
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert_eq!(output.status.code(), Some(code), "{said}");
+        assert_hidden("a message", said.as_bytes());
+        said
+    };
+    said("run p.flow word=env:WORD --state state", "here", "q7Zr0wXk3mPv", 1);
+    assert!(said("resume state", "here", "second-one", 1).contains("user:***"));
+
+    let journal = folder.read("state/journal");
+    assert!(said("resume state", "elsewhere", "third-one", 2).contains("elsewhere/offshoot/secrets.key"));
+    assert!(folder.read("state/journal") == journal && folder.tally("tries") == 2);
+    assert!(said("resume state", "elsewhere", "second-one", 1).contains("user:***"));
+    assert!(said("resume state", "elsewhere", "third-one", 1).contains("user:***"));
+    folder.files(".").iter().for_each(|path| assert_hidden(path, &folder.read(path)));
 }
 
 #[test]

@@ -445,6 +445,9 @@ impl Supervisor {
         };
         let (submission, secrets) = persist(read).await;
         let secrets = self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?;
+        // Only a run's first root needs them.
+        let submission =
+            submission.map(|it| self.queue.keys.decrypt_parameters(&self.row.run.id, it.clone()).unwrap_or(it));
         let submission = submission.map(|submission| crate::model::Submission { secrets, ..submission });
         Ok(self.queue.assignment(&self.row, submission, mode))
     }

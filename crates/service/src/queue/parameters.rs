@@ -1,0 +1,89 @@
+//! Keeps the database's parameters encrypted, since any may be a part of a signed URL. Unlike secrets they last until the run
+//! expires, for a rerun, so they follow each change of the key.
+
+use super::database::{Db, from_json, values};
+use super::opening::{KEY_LOOK_PERIOD, set, setting};
+use super::secrets::Keys;
+use super::{Queue, persist, replicas};
+use crate::model::Submission;
+use crate::{Error, Result};
+use std::sync::Arc;
+
+/// A setting with a hash of the keys with which all parameters were last encrypted anew.
+const LAST_KEYS: &str = "parameters' keys";
+/// Each may have some MiB.
+const SUBMISSIONS_AT_ONCE: usize = 16;
+
+fn owner(id: &str) -> String {
+    format!("{id} parameters")
+}
+
+impl Keys {
+    pub fn encrypt_parameters(&self, id: &str, mut submission: Submission) -> Result<Submission> {
+        if !submission.parameters.is_empty() {
+            let plain = serde_json::json!(std::mem::take(&mut submission.parameters)).to_string();
+            submission.encrypted_parameters = self.encrypt(&owner(id), &plain)?;
+        }
+        Ok(submission)
+    }
+
+    pub fn decrypt_parameters(&self, id: &str, mut submission: Submission) -> Result<Submission> {
+        let stored = std::mem::take(&mut submission.encrypted_parameters);
+        if !stored.is_empty() {
+            let lost = || Error::Invalid(super::secrets::lost_key("parameters"));
+            submission.parameters = from_json(&self.decrypt(&owner(id), &stored).ok_or_else(lost)?)?;
+        }
+        Ok(submission)
+    }
+}
+
+/// Encrypts those that an earlier release has stored, or that another key than the first has encrypted.
+pub async fn keep_encrypted(queue: Arc<Queue>) {
+    // It couldn't start its own runs any more.
+    while queue.is_shared() && persist(|| queue.database.read(replicas::has_other_release)).await {
+        tokio::time::sleep(KEY_LOOK_PERIOD).await;
+    }
+    let mut last = persist(|| queue.database.read(|db| setting(db, LAST_KEYS))).await;
+    loop {
+        let tokens = queue.keys.tokens();
+        let hash =
+            blake3::Hash::from(blake3::derive_key("offshoot service keys 1", tokens.join("\n").as_bytes())).to_string();
+        if last.as_ref() != Some(&hash) {
+            encrypt_all(&queue, Arc::new(Keys::of(&tokens))).await;
+            let note = || {
+                let hash = hash.clone();
+                queue.database.write(move |db| set(db, LAST_KEYS, &hash))
+            };
+            persist(note).await;
+            last = Some(hash);
+        }
+        tokio::time::sleep(KEY_LOOK_PERIOD).await;
+    }
+}
+
+async fn encrypt_all(queue: &Queue, keys: Arc<Keys>) {
+    let mut done = Some(String::new());
+    while let Some(after) = done {
+        let batch = || {
+            let (keys, after) = (keys.clone(), after.clone());
+            queue.database.write(move |db| encrypt_batch(db, &keys, &after))
+        };
+        done = persist(batch).await;
+    }
+    queue.database.purge().await;
+}
+
+/// Gives the last id that it came to. One that can't be read is left as it is.
+fn encrypt_batch(db: &dyn Db, keys: &Keys, after: &str) -> Result<Option<String>> {
+    let sql = "SELECT id, json FROM submissions WHERE id > ?1 ORDER BY id LIMIT ?2";
+    let mut batch = db.tuples::<(String, String)>(sql, values![after, SUBMISSIONS_AT_ONCE])?;
+    for (id, json) in &batch {
+        let plain = Submission::from_stored(json).and_then(|stored| keys.decrypt_parameters(id, stored));
+        let Some(plain) = plain.ok().filter(|it| !it.parameters.is_empty()) else { continue };
+        // Before version 3 it was of another form, and a repeat was compared with the submission itself.
+        db.execute("UPDATE runs SET digest = ?2 WHERE id = ?1 AND digest != ?2", values![id, plain.digest()])?;
+        let stored = keys.encrypt_parameters(id, plain)?.to_stored();
+        db.execute("UPDATE submissions SET json = ?2 WHERE id = ?1", values![id, stored])?;
+    }
+    Ok(batch.pop().map(|(id, _)| id))
+}
