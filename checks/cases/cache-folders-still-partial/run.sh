@@ -1,6 +1,6 @@
 #!/bin/bash
 # A tool keeps its notes in a cached folder, and makes only what has changed in `dist`. The run saves that part as the whole, with
-# exit 0, if `dist` leaves by `stdout`, if the command has a `checkpoint`, or if the notes are in `dependency_folders` and a
+# exit 0, if `dist` leaves by `stdout`, if the command has a `checkpoint_files`, or if the notes are in `dependency_folders` and a
 # source has gone.
 set -u
 OFFSHOOT=${OFFSHOOT:?}
@@ -28,6 +28,6 @@ whole 'sh("make -s", files: src, dependency_folders: ["notes"], keep: ["dist"]).
 bad=0
 whole 'sh("make -s", files: src, dependency_folders: ["notes"], keep: ["dist"]).files' README || bad=1
 whole 'sh("make -s; tar c dist", files: src, cache_folders: ["notes"]) | untar()' || bad=1
-whole 'sh("if [ ! -e ck/built ]; then make -s; touch t; mv t ck/built; fi; sleep 2", files: src, checkpoint: ["ck/*"],
+whole 'sh("if [ ! -e ck/built ]; then make -s; touch t; mv t ck/built; cat $OFFSHOOT_CHECKPOINT; fi; sleep 2", files: src, checkpoint_files: ["ck/*"],
     cache_folders: ["notes"], keep: ["dist"]).files' || bad=1
 exit $bad

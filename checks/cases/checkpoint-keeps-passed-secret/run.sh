@@ -1,5 +1,5 @@
 #!/bin/bash
-# A command with `checkpoint` quotes a secret that it got as data. Its log and `stderr` show ***, but the state has that
+# A command with `checkpoint_files` quotes a secret that it got as data. Its log and `stderr` show ***, but the state has that
 # `stderr` unmasked.
 set -u
 OFFSHOOT=${OFFSHOOT:?}
@@ -12,8 +12,8 @@ try() {
     cat > p.flow <<F
 treatment main(token: Secret, at: String) {
     sh('''true''', env: { T: token })
-    sh('''echo "using \$(cat "\$AT/npmrc")" >&2; mkdir -p c; echo 1 > t; mv t c/1; sleep 3; exit 1''',
-        env: { AT: at$1 }, checkpoint: ["c/*"]).stderr | write("out")
+    sh('''echo "using \$(cat "\$AT/npmrc")" >&2; mkdir -p c; echo 1 > t; mv t c/1; cat "\$OFFSHOOT_CHECKPOINT" > /dev/null; sleep 3; exit 1''',
+        env: { AT: at$1 }, checkpoint_files: ["c/*"]).stderr | write("out")
 }
 F
     rm -rf state; "$OFFSHOOT" run -q p.flow token=file:npmrc at="$W" --state state 2> said

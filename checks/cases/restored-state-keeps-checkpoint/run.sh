@@ -4,8 +4,8 @@
 cat > p.flow <<'F'
 treatment main(at: String) {
     sh('''
-        n=$(cat step 2> /dev/null || echo 0); echo $n >> "$AT/starts"; echo $((n + 1)) > new; mv new step; exit 1
-    ''', env: { AT: at }, checkpoint: ["step"])
+        n=$(cat step 2> /dev/null || echo 0); echo $n >> "$AT/starts"; echo $((n + 1)) > new; mv new step; cat "$OFFSHOOT_CHECKPOINT" > /dev/null; exit 1
+    ''', env: { AT: at }, checkpoint_files: ["step"])
 }
 F
 resume_twice() { for _ in 1 2; do "$OFFSHOOT" resume -q state 2> said; done; }

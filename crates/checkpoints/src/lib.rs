@@ -1,11 +1,10 @@
-//! An engine's side of a command's `checkpoint`. Everything here blocks.
+//! An engine's side of a command's `checkpoint_files`. Everything here blocks.
 //!
 //! A checkpoint is cut into *packs*, which the root keeps under their hashes, and a [`Manifest`] lists them. The manifest
 //! is replaced only once all of its packs are saved, and each pack is checked when it comes back. So an attempt finds a
 //! whole checkpoint or none.
 
 mod kept;
-mod matches;
 mod original;
 mod packing;
 mod protocol;
@@ -14,9 +13,7 @@ mod snapshot;
 mod tree;
 
 pub use kept::Kept;
-pub use matches::Match;
-pub use original::Interruption;
 pub use protocol::{Digest, Line, Manifest, Reply, Request};
 pub use session::{Found, Session};
-pub use snapshot::{KeptFiles, Order, Snapshot};
+pub use snapshot::Snapshot;
 pub use tree::Site;

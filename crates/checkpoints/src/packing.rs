@@ -58,14 +58,13 @@ impl Packer<'_> {
 
 /// A link that leads into `work` by an absolute path becomes relative, since the next attempt works elsewhere.
 pub fn pack(tree: &Tree, work: &Path, give: &mut dyn FnMut(Bytes) -> io::Result<()>) -> io::Result<()> {
-    tree.glance()?;
     let mut packer = Packer { pieces: Vec::new(), bytes: 0, give };
     for entry in TreeReader::new(Glob::everything().walk(&tree.folder, None), FileForm::Tree, 0).leaving(work.into()) {
         let Entry { mut header, body } = entry?;
         match body {
             Body::Empty => packer.add(header.to_piece())?,
             Body::OnDisk(_, stand_in) if let Some(original) = tree.original(&stand_in) => {
-                let file = original.file(&tree.site.work)?;
+                let file = original.open(&tree.site.work)?;
                 header.layout.holes = find_holes(&file, original.was.size)?;
                 header.notes.body_bytes = Some(original.was.size - header.layout.hole_bytes());
                 packer.add_file(&header, &file).and_then(|()| original.check(&file))?;
@@ -83,8 +82,8 @@ pub fn unpack(pack: &[u8], writer: &mut TreeWriter) -> io::Result<()> {
     pieces.iter().try_for_each(|piece| writer.piece(piece))
 }
 
-/// Moves all that is in one folder into another, through no link. Folders are joined, but what `is_whole` is replaced.
-pub fn move_into(from: &Path, to: &Path, is_whole: &dyn Fn(&Path) -> bool) -> io::Result<()> {
+/// Moves all that is in one folder into another, through no link. Folders are joined.
+pub fn move_into(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         let (saved, place) = (entry.metadata()?, to.join(entry.file_name()));
@@ -92,8 +91,8 @@ pub fn move_into(from: &Path, to: &Path, is_whole: &dyn Fn(&Path) -> bool) -> io
             |path: &Path, extra| if saved.is_dir() { set_file_mode(path, file_mode(&saved) | extra) } else { Ok(()) };
         set_mode(&entry.path(), OWNER_BITS)?;
         match place.symlink_metadata() {
-            Ok(there) if there.is_dir() && saved.is_dir() && !is_whole(&place) => {
-                set_mode(&place, OWNER_BITS).and_then(|()| move_into(&entry.path(), &place, is_whole))?
+            Ok(there) if there.is_dir() && saved.is_dir() => {
+                set_mode(&place, OWNER_BITS).and_then(|()| move_into(&entry.path(), &place))?
             }
             // It may be one of the `shared` files, which then takes no more room.
             Ok(there) if is_read_only_file(&there) && are_alike([(&place, &there), (&entry.path(), &saved)])? => {}

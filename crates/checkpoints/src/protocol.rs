@@ -12,8 +12,8 @@ pub type Digest = [u8; 32];
 pub struct Manifest {
     /// As in [`offshoot_graph::Basis`].
     pub basis: Digest,
-    /// Of the checkpoint, from the working folder.
-    pub path: Vec<u8>,
+    /// As in [`crate::Snapshot`].
+    pub number: u64,
     /// Each holds the next pieces of a stream of files.
     pub files: Vec<Digest>,
     /// What had been printed to `stdout` and to `stderr`. Only the last pack of each is less than full.

@@ -1,22 +1,21 @@
 //! One attempt's dealings with the root: it brings the last checkpoint back, and saves each new one.
 
 use crate::packing::{PACK_BYTES, move_into, pack, unpack};
-use crate::snapshot::Whereabouts;
 use crate::{Digest, Kept, Line, Manifest, Reply, Request, Snapshot};
 use bytes::Bytes;
 use offshoot_filetree::{TreeWriter, remove_tree};
 use offshoot_graph::Basis;
-use offshoot_os::{path_bytes, path_from_bytes, read_at, write_at};
+use offshoot_os::{read_at, write_at};
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 const PACKS_AT_ONCE: usize = 4;
 /// The lists of one checkpoint's packs then take about 40 MiB.
-pub(crate) const PACKS_MAX: usize = 256 << 10;
+const PACKS_MAX: usize = 256 << 10;
 const TURN_ASKED_EVERY: Duration = Duration::from_millis(100);
 /// A checkpoint may stand for hours of work, so one failed request doesn't give it up.
 const TRIES_MAX: u32 = 3;
@@ -37,7 +36,7 @@ pub enum Found {
     Nothing,
     /// It is in the working folder, and the transcripts have this many bytes.
     Checkpoint {
-        path: PathBuf,
+        number: u64,
         printed: [u64; 2],
     },
     Unusable {
@@ -53,10 +52,8 @@ impl Session {
     /// `aside` is a new folder on the disk of `work`, which changes only once all has been fetched and checked.
     pub fn restore(&mut self, work: &Path, aside: &Path, kept: &Kept, transcripts: [&File; 2]) -> io::Result<Found> {
         let found = match self.fetch(aside, transcripts) {
-            Ok(Found::Checkpoint { path, printed }) => {
-                let is_whole = |it: &Path| it.strip_prefix(work).is_ok_and(|it| it == path || kept.is_whole_match(it));
-                let moved = kept.remove_spent_inputs(work, aside).and_then(|()| move_into(aside, work, &is_whole));
-                moved.map(|()| Found::Checkpoint { path, printed })
+            Ok(found @ Found::Checkpoint { .. }) => {
+                kept.remove_spent_inputs(work, aside).and_then(|()| move_into(aside, work)).map(|()| found)
             }
             // No other failure says anything of the checkpoint.
             Err(error)
@@ -95,7 +92,7 @@ impl Session {
             self.download(packs, |pack| write_at(file, *length, pack).map(|()| *length += pack.len() as u64))?;
         }
         _ = self.ask(Request::EndTurn);
-        Ok(Found::Checkpoint { path: path_from_bytes(&self.saved.insert(manifest).path).to_path_buf(), printed })
+        Ok(Found::Checkpoint { number: self.saved.insert(manifest).number, printed })
     }
 
     fn download(&self, packs: &[Digest], mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
@@ -128,14 +125,8 @@ impl Session {
     ) -> io::Result<Manifest> {
         self.await_turn()?;
         let mut upload = Upload { session: self, known: earlier.packs().collect(), waiting: vec![], sent: vec![] };
-        let mut send_tree = |tree| pack(tree, work, &mut |pack| upload.add(pack)).and_then(|()| upload.finish());
-        let mut kept_files = snapshot.kept.lock();
-        let kept = match &*kept_files {
-            Whereabouts::Here(tree) => send_tree(tree)?,
-            Whereabouts::Saved(packs) => packs.clone(),
-        };
-        let (files, mut printed) = ([kept.clone(), send_tree(&snapshot.matches)?].concat(), earlier.printed.clone());
-        snapshot.matches.glance()?;
+        pack(&snapshot.tree, work, &mut |pack| upload.add(pack))?;
+        let (files, mut printed) = (upload.finish()?, earlier.printed.clone());
         for (packs, (file, length)) in printed.iter_mut().zip(transcripts) {
             packs.pop();
             for start in (packs.len() as u64 * PACK_BYTES..length).step_by(PACK_BYTES as usize) {
@@ -145,10 +136,8 @@ impl Session {
             }
             packs.extend(upload.finish()?);
         }
-        let manifest =
-            Manifest { basis: self.basis.digest, path: path_bytes(snapshot.path()).to_vec(), files, printed };
+        let manifest = Manifest { basis: self.basis.digest, number: snapshot.number, files, printed };
         self.ask(Request::Commit(manifest.clone()))?;
-        *kept_files = Whereabouts::Saved(kept);
         Ok(manifest)
     }
 

@@ -1,22 +1,16 @@
 //! Keeps some of a working folder as it is, in a folder of its own, while the command works on.
 //!
-//! Small files are copied, and so are those that the command may write to, if there is room. For any other an empty file
-//! stands in, and the [`Original`] is held open. None is linked, since the command could see that.
+//! Files are copied while there is room. For any other an empty file stands in for the [`Original`]. None is linked, since
+//! the command could see that.
 
-use crate::original::{Interruption, Original};
+use crate::original::Original;
 use offshoot_filetree::remove_tree;
 use offshoot_os::{FileIdentity, PathHandle, file_identity, file_mode, name_count, set_file_mode, set_modified};
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-const SMALL_BYTES_MAX: u64 = 64 << 10;
-/// A longer file that may change is copied only once all have been added.
-const COPIED_AT_ONCE_BYTES_MAX: u64 = 8 << 20;
-/// For this long, a file that changes while it is copied is tried again.
-const TRYING_MAX: Duration = Duration::from_secs(2);
 const ROOM_BYTES_MIN: u64 = 1 << 20;
 
 /// Where snapshots are taken.
@@ -27,15 +21,6 @@ pub struct Site {
     pub scratch: PathBuf,
     /// What copies must leave free there.
     pub reserve_bytes: u64,
-    pub interruption: Interruption,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Nature {
-    /// It was itself renamed into place. It is never copied, so that a write which follows the rename shows.
-    Renamed,
-    Resting,
-    Restless,
 }
 
 /// Dropping it removes its folder.
@@ -44,9 +29,8 @@ pub struct Tree {
     pub site: Site,
     /// What more copies may take.
     room_bytes: u64,
-    deadline: Instant,
     /// By the inode of what stands in for each.
-    originals: HashMap<u64, (Original, Nature)>,
+    originals: HashMap<u64, Original>,
     first_names: HashMap<FileIdentity, PathBuf>,
     /// Their modes and times, which they get last.
     folders: BTreeMap<PathBuf, (u32, i64)>,
@@ -59,16 +43,12 @@ impl Tree {
         let folder = site.scratch.join(format!("checkpoint-{:x}", offshoot_os::random_id()));
         offshoot_os::create_private_dir(&folder)?;
         let (originals, first_names, folders) = Default::default();
-        let (room_bytes, deadline) = (room_bytes.max(ROOM_BYTES_MIN), Instant::now() + TRYING_MAX);
-        Ok(Self { folder, site: site.clone(), room_bytes, deadline, originals, first_names, folders })
+        let room_bytes = room_bytes.max(ROOM_BYTES_MIN);
+        Ok(Self { folder, site: site.clone(), room_bytes, originals, first_names, folders })
     }
 
     /// What it has already stays as it is. Each folder is opened in the one before, so the command can't put a link in the way.
-    pub fn add(&mut self, path: &Path, nature: Nature) -> io::Result<()> {
-        self.site.interruption.check()?;
-        if self.folder.join(path).symlink_metadata().is_ok() {
-            return Ok(());
-        }
+    pub fn add(&mut self, path: &Path) -> io::Result<()> {
         let (mut handle, mut copy) = (PathHandle::open(&self.site.work)?, self.folder.clone());
         for name in path {
             if !handle.metadata()?.is_dir() {
@@ -79,7 +59,8 @@ impl Tree {
             let metadata = handle.metadata()?;
             match copy.symlink_metadata() {
                 Ok(made) if made.is_dir() && metadata.is_dir() => continue,
-                Ok(_) => self.remove_copy(&copy)?,
+                Ok(made) if !made.is_dir() && !metadata.is_dir() => continue,
+                Ok(_) => return Err(crate::original::changed(path)),
                 Err(_) => {}
             }
             if metadata.is_dir() {
@@ -90,7 +71,7 @@ impl Tree {
                 // Not every file system has times for links.
                 _ = set_modified(&copy, file_identity(&metadata).modified_ns);
             } else if metadata.is_file() && !self.add_as_other_name(&metadata, &copy) {
-                self.add_file(Original::new(path.into(), &handle, &metadata)?, &copy, nature)?;
+                self.add_file(&handle, &metadata, &copy)?;
             }
         }
         Ok(())
@@ -104,58 +85,20 @@ impl Tree {
         }
     }
 
-    fn add_file(&mut self, mut original: Original, copy: &Path, nature: Nature) -> io::Result<()> {
-        let (file, bytes) = (File::create_new(copy)?, original.was.size);
-        let is_copied = match nature {
-            Nature::Renamed => false,
-            Nature::Resting => bytes <= SMALL_BYTES_MAX,
-            Nature::Restless => bytes <= COPIED_AT_ONCE_BYTES_MAX,
-        };
-        if is_copied && self.take_room(bytes) {
-            original.copy_to(&self.site, &file, self.deadline)?;
-            return original.give_time_and_mode(copy);
+    fn add_file(&mut self, handle: &PathHandle, metadata: &Metadata, copy: &Path) -> io::Result<()> {
+        let path = copy.strip_prefix(&self.folder).expect("it is in there").into();
+        let (original, file) = (Original { path, was: file_identity(metadata) }, File::create_new(copy)?);
+        if let Some(left) = self.room_bytes.checked_sub(metadata.len()) {
+            self.room_bytes = left;
+            original.copy(&handle.open_to_read()?, &file)?;
+        } else {
+            self.originals.insert(file_identity(&file.metadata()?).inode, original);
         }
-        original.give_time_and_mode(copy)?;
-        original.close_if_too_many();
-        self.originals.insert(file_identity(&file.metadata()?).inode, (original, nature));
-        Ok(())
+        set_modified(copy, file_identity(metadata).modified_ns).and_then(|()| set_file_mode(copy, file_mode(metadata)))
     }
 
-    fn take_room(&mut self, bytes: u64) -> bool {
-        self.room_bytes.checked_sub(bytes).map(|left| self.room_bytes = left).is_some()
-    }
-
-    pub fn remove(&mut self, path: &Path) -> io::Result<()> {
-        self.remove_copy(&self.folder.join(path))
-    }
-
-    fn remove_copy(&mut self, copy: &Path) -> io::Result<()> {
-        for (_, (original, _)) in self.originals.extract_if(|_, (it, _)| self.folder.join(&it.path).starts_with(copy)) {
-            // Its other name would be left empty.
-            if name_count(&self.folder.join(&original.path).symlink_metadata()?) > 1 {
-                return Err(crate::original::changed(&original.path));
-            }
-        }
-        self.first_names.retain(|_, it| !it.starts_with(copy));
-        self.folders.retain(|it, _| !it.starts_with(copy));
-        remove_tree(copy)
-    }
-
-    /// Call it once, when all has been added. It may take long.
+    /// Call it once, when all has been added.
     pub fn finish(&mut self) -> io::Result<()> {
-        let mut restless = Vec::from_iter(self.originals.extract_if(|_, (_, nature)| *nature == Nature::Restless));
-        restless.sort_unstable_by_key(|(_, (original, _))| original.was.size);
-        for (inode, (mut original, nature)) in restless {
-            if self.take_room(original.was.size) {
-                let copy = self.folder.join(&original.path);
-                set_file_mode(&copy, 0o600)?;
-                original.copy_to(&self.site, &File::options().read(true).write(true).open(&copy)?, self.deadline)?;
-                original.give_time_and_mode(&copy)?;
-            } else {
-                original.let_grow(&self.site)?;
-                self.originals.insert(inode, (original, nature));
-            }
-        }
         self.first_names = HashMap::new();
         let mut deepest_first = std::mem::take(&mut self.folders).into_iter().rev();
         deepest_first.try_for_each(|(it, (mode, time))| set_modified(&it, time).and_then(|()| set_file_mode(&it, mode)))
@@ -163,12 +106,11 @@ impl Tree {
 
     /// The one that this file of its folder stands in for.
     pub fn original(&self, file: &Metadata) -> Option<&Original> {
-        self.originals.get(&file_identity(file).inode).map(|(original, _)| original)
+        self.originals.get(&file_identity(file).inode)
     }
 
-    /// Fails if it is plain that the command has written to a file that wasn't copied.
-    pub fn glance(&self) -> io::Result<()> {
-        self.originals.values().try_for_each(|(original, _)| original.glance())
+    pub fn has_own_copies(&self) -> bool {
+        self.originals.is_empty()
     }
 }
 

@@ -1,8 +1,7 @@
-//! What comes back is what was there at the rename, whatever the command has done before it was sent.
+//! What comes back is what was there at the call, whatever the command has done before it was sent.
 #![cfg(target_os = "linux")]
 
 use offshoot_checkpoints::*;
-use offshoot_filetree::Glob;
 use offshoot_graph::Basis;
 use offshoot_os::{file_identity, file_mode, name_count, set_file_mode, set_modified};
 use std::collections::HashMap;
@@ -49,9 +48,8 @@ impl Attempt {
         let session = Session::new(line, Basis { step: [0; 16], digest: [0; 32] }, Box::new(|| true));
         let (work, outline) = (folder.path().join("work"), folder.path().join("outline"));
         [&work, &outline].into_iter().for_each(|it| fs::create_dir(it).unwrap());
-        let site = Site { work, scratch: folder.path().into(), reserve_bytes: 0, interruption: Default::default() };
-        let kept =
-            Kept { glob: Glob::kept(["kept"]).unwrap(), checkpoints: Glob::confined(["ckpt/*"]).unwrap(), outline };
+        let site = Site { work, scratch: folder.path().into(), reserve_bytes: 0 };
+        let kept = Kept::new([&["ckpt/*".into()], &["kept".into()], &[]], outline).unwrap();
         Self { root, session, site, kept, transcript: tempfile::tempfile().unwrap(), _folder: folder }
     }
 
@@ -64,26 +62,10 @@ impl Attempt {
         File::options().create(true).append(true).open(self.path(name)).unwrap().write_all(content).unwrap();
     }
 
-    fn now_ns(&self) -> i64 {
-        file_identity(&tempfile::tempfile_in(&self.site.scratch).unwrap().metadata().unwrap()).changed_ns
-    }
-
-    /// Renames a folder into place, and waits for the disk's clock to move.
-    fn checkpoint(&self) -> Order {
-        ["new/a", "new/.offshoot/b"].into_iter().for_each(|name| self.append(name, b"state"));
-        set_modified(&self.path("new"), 5).unwrap();
-        fs::create_dir(self.path("ckpt")).unwrap();
-        fs::rename(self.path("new"), self.path("ckpt/1")).unwrap();
-        let now_ns = file_identity(&self.path("ckpt").metadata().unwrap()).changed_ns;
-        let renamed_ns = file_identity(&self.path("ckpt/1").metadata().unwrap()).changed_ns;
-        while self.now_ns() <= now_ns.max(renamed_ns) {}
-        let matches = vec![Match { path: "ckpt/1".into(), placed_ns: now_ns, has_left: false }];
-        Order { matches, kept: None, previous_ns: now_ns, now_ns }
-    }
-
-    fn take(&self, order: Order) -> io::Result<Snapshot> {
-        let snapshot = Snapshot::take(&self.site, &self.site.work, &self.kept, order)?;
-        snapshot.kept.finish().map(|()| snapshot)
+    fn take(&self) -> Snapshot {
+        ["ckpt/1/a", "ckpt/1/.offshoot/b"].into_iter().for_each(|name| self.append(name, b"state"));
+        set_modified(&self.path("ckpt/1"), 5).unwrap();
+        Snapshot::take(&self.site, &self.kept, 1).unwrap()
     }
 
     fn save(&mut self, snapshot: &Snapshot) -> io::Result<()> {
@@ -104,57 +86,41 @@ impl Attempt {
 
 #[test]
 fn a_kept_file_comes_back_as_it_was_and_gets_no_second_name() {
-    for (length, has_room, is_rewritten) in [(9, true, true), (9 << 20, true, true), (9 << 20, false, false)] {
+    for length in [9, 9 << 20] {
         let (mut first, content) = (Attempt::new(Arc::default()), vec![7; length]);
-        first.site.reserve_bytes = if has_room { 0 } else { u64::MAX };
-        first.append("kept/log", &content);
-        let snapshot = first.take(first.checkpoint()).unwrap();
+        ["kept/log", "ckpt/large"].into_iter().for_each(|name| first.append(name, &content));
+        let snapshot = first.take();
+        assert!(snapshot.has_own_copies());
         assert_eq!(name_count(&first.path("kept/log").metadata().unwrap()), 1);
-        if is_rewritten {
-            File::create(first.path("kept/log")).unwrap();
-        }
-        first.append("kept/log", b"later");
+        File::create(first.path("kept/log")).unwrap();
+        ["kept/log", "ckpt/large"].into_iter().for_each(|name| first.append(name, b"later"));
         fs::remove_dir_all(first.path("ckpt/1")).unwrap();
         first.save(&snapshot).unwrap();
         let second = first.next().restored();
-        assert!(fs::read(second.path("kept/log")).unwrap() == content);
+        assert!(["kept/log", "ckpt/large"].iter().all(|name| fs::read(second.path(name)).unwrap() == content));
         assert_eq!(fs::read(second.path("ckpt/1/.offshoot/b")).unwrap(), b"state");
     }
 }
 
 #[test]
-fn a_file_that_is_only_held_open_keeps_its_holes_and_names_and_is_never_saved_changed() {
-    let mut first = Attempt::new(Arc::default());
-    first.append("kept/a", b"start");
-    File::options().write(true).open(first.path("kept/a")).unwrap().set_len(3 << 20).unwrap();
-    set_modified(&first.path("kept/a"), 5).unwrap();
-    fs::hard_link(first.path("kept/a"), first.path("kept/b")).unwrap();
-    let order = first.checkpoint();
-    let [sent, unsent] =
-        [(); 2].map(|()| first.take(Order { matches: order.matches.clone(), kept: None, ..order }).unwrap());
-    first.save(&sent).unwrap();
-    let second = first.next().restored();
-    let back = second.path("kept/b").metadata().unwrap();
-    assert!(name_count(&back) == 2 && offshoot_os::may_have_holes(&back));
-    assert!(fs::read(second.path("kept/b")).unwrap() == fs::read(first.path("kept/a")).unwrap());
-    first.append("kept/a", b"later");
-    assert_eq!(first.save(&unsent).unwrap_err().kind(), ErrorKind::InvalidInput);
-}
-
-#[test]
-fn what_has_changed_before_a_late_engine_looks_is_passed_over() {
-    let attempt = Attempt::new(Arc::default());
-    let order = attempt.checkpoint();
-    let late = || Order { matches: order.matches.clone(), kept: None, now_ns: order.now_ns + 4_000_000_000, ..order };
-    assert!(attempt.take(late()).is_ok());
-    attempt.append("kept/log", b"later");
-    assert!(attempt.take(late()).is_err());
-    ["kept/log", "ckpt/1/a"].into_iter().for_each(|name| fs::remove_file(attempt.path(name)).unwrap());
-    assert!(attempt.take(late()).is_err());
-    let mut after_other_changes = late();
-    after_other_changes.matches[0].placed_ns = attempt.now_ns() + 1;
-    after_other_changes.now_ns = attempt.now_ns() + 4_000_000_000;
-    assert!(attempt.take(after_other_changes).is_err());
+fn a_file_keeps_its_holes_and_names_and_is_never_saved_changed_if_there_is_no_room_to_copy_it() {
+    for has_room in [true, false] {
+        let mut first = Attempt::new(Arc::default());
+        first.site.reserve_bytes = if has_room { 0 } else { u64::MAX };
+        first.append("kept/a", b"start");
+        File::options().write(true).open(first.path("kept/a")).unwrap().set_len(3 << 20).unwrap();
+        first.append("kept/a", b"end");
+        fs::hard_link(first.path("kept/a"), first.path("kept/b")).unwrap();
+        let [sent, unsent] = [(); 2].map(|()| first.take());
+        assert_eq!(sent.has_own_copies(), has_room);
+        first.save(&sent).unwrap();
+        let second = first.next().restored();
+        let back = second.path("kept/b").metadata().unwrap();
+        assert!(name_count(&back) == 2 && offshoot_os::may_have_holes(&back));
+        assert!(fs::read(second.path("kept/b")).unwrap() == fs::read(first.path("kept/a")).unwrap());
+        first.append("kept/a", b"later");
+        assert_eq!(first.save(&unsent).err().map(|it| it.kind()), (!has_room).then_some(ErrorKind::InvalidInput));
+    }
 }
 
 #[test]
@@ -168,7 +134,7 @@ fn modes_contents_and_the_times_of_folders_replace_those_of_inputs() {
     let mut first = Attempt::new(Arc::default());
     lay_out(&first, [("kept/tool", b"same", 0o500), ("kept/data", b"new", 0o444)]);
     set_modified(&first.path("kept"), 6).unwrap();
-    first.save(&first.take(first.checkpoint()).unwrap()).unwrap();
+    first.save(&first.take()).unwrap();
     let second = first.next();
     lay_out(&second, [("kept/tool", b"same", 0o444), ("kept/data", b"old", 0o444)]);
     let second = second.restored();
@@ -180,19 +146,7 @@ fn modes_contents_and_the_times_of_folders_replace_those_of_inputs() {
 #[test]
 fn an_outage_of_the_root_or_its_store_is_waited_out() {
     let mut first = Attempt::new(Arc::default());
-    first.save(&first.take(first.checkpoint()).unwrap()).unwrap();
+    first.save(&first.take()).unwrap();
     first.root.lock().unwrap().faults = [[ErrorKind::TimedOut; 3], [ErrorKind::Other; 3]].concat();
     assert!(first.next().restored().path("ckpt/1/a").exists());
-}
-
-/// A command may remove it at any moment. One prompt try is enough, however busy the machine is.
-#[test]
-fn a_folder_that_has_rested_is_taken_without_a_pause() {
-    let (attempt, pause) = (Attempt::new(Arc::default()), std::time::Duration::from_millis(50));
-    let Order { matches, previous_ns, .. } = attempt.checkpoint();
-    assert!((0..500).any(|_| {
-        let order = Order { matches: matches.clone(), kept: None, previous_ns, now_ns: attempt.now_ns() };
-        let (began, _snapshot) = (std::time::Instant::now(), attempt.take(order).unwrap());
-        began.elapsed() < pause
-    }));
 }

@@ -92,7 +92,7 @@ impl Runner {
         _ = self.resources.folders.set((host, line));
     }
 
-    /// Without this, no `checkpoint` is saved. A later call replaces the line, also for commands that are running.
+    /// Without this, no `checkpoint_files` is saved. A later call replaces the line, also for commands that are running.
     pub fn keep_checkpoints(&self, line: Arc<offshoot_checkpoints::Line>) {
         *lock(&self.resources.checkpoint_line) = Some(line);
     }
@@ -171,7 +171,7 @@ impl Runner {
         self.control(id, Controls::go);
     }
 
-    /// A command with `checkpoint` waits for this.
+    /// A command with `checkpoint_files` waits for this.
     pub fn give_basis(&self, id: u64, basis: offshoot_graph::Basis) {
         self.control(id, |controls| controls.give_basis(basis));
     }

@@ -1,4 +1,4 @@
-//! Carries what a command's `cache_folders` and `checkpoint` ask of the root, and the answers back.
+//! Carries what a command's `cache_folders` and `checkpoint_files` ask of the root, and the answers back.
 //!
 //! This goes round the core. Neither is ever needed, so no rule of recovery bears on them.
 

@@ -122,7 +122,12 @@ impl Glob {
 
     /// All of a folder in which no run keeps anything, so that no name is passed over. It follows no link.
     pub fn everything() -> Self {
-        Self { hides_own: false, ..Self::confined(["**"]).expect("it is a glob") }
+        Self::confined(["**"]).expect("it is a glob").hiding_nothing()
+    }
+
+    /// Lets wildcards match what looks like Offshoot's own.
+    pub fn hiding_nothing(self) -> Self {
+        Self { hides_own: false, ..self }
     }
 
     pub(crate) fn hides(&self, name: &[u8]) -> bool {

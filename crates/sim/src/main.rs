@@ -45,7 +45,7 @@ struct Arguments {
     /// Give this share of the commands `cache: true`, and let each seed's runs share a cache
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     cached: u64,
-    /// The share of commands that have `checkpoint`
+    /// The share of commands that have `checkpoint_files`
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     checkpoints: u64,
     /// The share of `live` commands that have `restart`

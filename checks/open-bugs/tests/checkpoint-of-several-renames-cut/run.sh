@@ -8,7 +8,7 @@ treatment main(mark: String, stop: String) {
         if [ ! -e ckpt/latest ]; then
             echo trained; sleep 1; : > new; mv new ckpt/data; fail_once between; : > new; mv new ckpt/latest; fail_once after
         fi
-    ''', env: { MARK: mark, STOP: stop }, checkpoint: ["ckpt/*"], retries: 1) | stdout()
+    ''', env: { MARK: mark, STOP: stop }, checkpoint_files: ["ckpt/*"], retries: 1) | stdout()
 }
 END
 [ "$("$OFFSHOOT" run -q p.flow mark="$W/a" stop=after)" = trained ] || exit 2

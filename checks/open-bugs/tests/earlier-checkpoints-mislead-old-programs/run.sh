@@ -6,7 +6,7 @@ treatment main(last: String) {
     sh('''
         n=$(ls ckpt | tail -n 1); start=${n:-0}; n=$start
         while ((n++ < 11)); do echo $n; sleep .2; : > new; mv new ckpt/$n; [ $start-$n != 0-$LAST ]; done
-    ''', env: { LAST: last }, checkpoint: ["ckpt/*"], retries: 3) | stdout()
+    ''', env: { LAST: last }, checkpoint_files: ["ckpt/*"], retries: 3) | stdout()
 }
 F
 try() { got=$("$OFFSHOOT" run -q p.flow last=$1 | xargs); [ "$got" = "$(seq 11 | xargs)" ]; }

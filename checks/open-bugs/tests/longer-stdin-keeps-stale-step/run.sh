@@ -32,5 +32,5 @@ protected='"$OFFSHOOT" status state | grep "1 protected"'
 shows=0
 try control false '' "$protected" --orchestrator "$url"; [ "$code $rows" = "0 10" ] || exit 2
 try thawed true '' "$protected" --orchestrator "$url"; [ "$rows" = 3 ] && shows=1
-try checkpoint true ', checkpoint: ["counted"]' 'find state/checkpoints-* -type f | grep .'; [ "$rows" = 3 ] && shows=1
+try checkpoint true ', checkpoint_files: ["counted"]' 'find state/checkpoints-* -type f | grep .'; [ "$rows" = 3 ] && shows=1
 exit $shows

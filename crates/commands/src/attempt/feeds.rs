@@ -47,7 +47,7 @@ impl Feeds {
             attempt.emit(CommandEvent::Fed { input: self.input });
         }
         // One that is being stopped may need more of its input to come to a checkpoint.
-        let is_unwanted = attempt.abandoned.initialized() && attempt.spec.checkpoint.is_empty();
+        let is_unwanted = attempt.abandoned.initialized() && attempt.spec.checkpoint_files.is_empty();
         if self.replayed < self.aside.len() && !is_unwanted {
             let length = self.aside.read(&attempt.resources, self.replayed, LENGTH_BYTES).await?;
             let length = u64::from_le_bytes(length[..].try_into().expect("it was written whole")) as usize;

@@ -41,8 +41,8 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command,
         has_streams: spec.stdin || !spec.pipes.is_empty(),
         emits: !spec.emit.is_empty(),
         // Another attempt would carry on from this one's checkpoint, or hide its failure.
-        can_run_again: !spec.once && !spec.live && spec.checkpoint.is_empty() && !gives_files_of_failure,
-        products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint])?,
+        can_run_again: !spec.once && !spec.live && spec.checkpoint_files.is_empty() && !gives_files_of_failure,
+        products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint_files])?,
     })
 }
 

@@ -1,13 +1,13 @@
 //! Makes a command's pipes and environment, and has the guard start it.
 
 use super::diagnosis::Program;
-use super::emit;
 use super::folder::Folder;
 use super::input::{Input, Unread};
 use super::output::Output;
 use super::services::{PROBE, SERVICE};
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure, trouble};
+use super::{checkpoint, emit};
 use crate::container::cdi::DEVICES_VARIABLE;
 use crate::guard::{Awaited, Launch, Process};
 use crate::script;
@@ -15,7 +15,8 @@ use crate::shortage::Shortage;
 use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen};
 use offshoot_os::supervise::{
-    ADDED_ENV_VARIABLE, MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter, is_shortage,
+    ADDED_ENV_VARIABLE, CallPipe, MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter,
+    is_shortage,
 };
 use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
@@ -172,7 +173,6 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         Err(error) if is_shortage(&error) => return Ok(Err(error)),
         Err(error) => return Err(trouble("its pipes could not be made", error)),
     };
-    attempt.checkpointing.watch(&outputs, spec.read);
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
@@ -249,6 +249,11 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         .chain(is_named.then(|| (&emit::PIPE_VARIABLE, emit::pipe_path(folder))))
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
         .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&attempt.as_seen(path)))));
+    let call_pipe = (!attempt.spec.checkpoint_files.is_empty()).then(|| {
+        let path = CallPipe::name(attempt.as_seen(checkpoint::pipe_path(folder)));
+        (checkpoint::PIPE_VARIABLE.into(), Bytes::copy_from_slice(path_bytes(&path)))
+    });
+    let own = own.chain(call_pipe);
     let given = attempt.spec.env_of(step).into_iter().map(|(name, value)| (name.into(), value));
     let env = Vec::from_iter(inherited.chain(own).chain(given));
     let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));

@@ -23,7 +23,7 @@ pub struct Output {
     pub pipe: Arc<PipeReader>,
     pub logged: bool,
     pub step: usize,
-    /// If it is read, and the command has `checkpoint`.
+    /// If it is read, and the command has `checkpoint_files`.
     pub transcript: Option<Arc<Transcript>>,
 }
 

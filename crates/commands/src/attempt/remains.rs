@@ -47,7 +47,7 @@ impl Attempt {
         self.began.get_or_init(|| now);
         let has_secret = !spec.secrets.is_empty() && spec.env_of(step).iter().any(|it| spec.secrets.contains(&it.1));
         // An earlier attempt's step with a secret may have written these.
-        let has_earlier_files = !spec.cache_folders.is_empty() || !spec.checkpoint.is_empty();
+        let has_earlier_files = !spec.cache_folders.is_empty() || !spec.checkpoint_files.is_empty();
         if has_earlier_files && !spec.secrets.is_empty() {
             self.exposed.get_or_init(|| SystemTime::UNIX_EPOCH);
         }

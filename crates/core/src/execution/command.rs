@@ -106,7 +106,7 @@ pub(crate) struct CommandRun {
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
     pub(super) memento: Option<Box<Memento>>,
-    /// If it has `checkpoint`, until its inputs have ended.
+    /// If it has `checkpoint_files`, until its inputs have ended.
     basis: Option<Box<[u8; 32]>>,
     thawing: thawing::Thawing,
 }

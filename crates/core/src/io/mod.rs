@@ -223,7 +223,7 @@ pub enum CommandOrder {
     },
     /// Tells a cache request all that its command has waited for, just before the end of its last input.
     RestsOn(offshoot_graph::Provenance),
-    /// For a command with `checkpoint`, once its inputs have ended. It doesn't start without.
+    /// For a command with `checkpoint_files`, once its inputs have ended. It doesn't start without.
     Basis(offshoot_graph::Basis),
     Read {
         output: CommandOutput,

@@ -75,7 +75,7 @@ impl Tape {
     pub fn new(attempt: u64, id: u64, basis: [u8; 32], spec: &CommandSpec, live_from: Option<[u64; 3]>) -> Self {
         let inputs = spec.inputs();
         let is_awaited =
-            |&input: &usize| inputs[input].row().kind == OptionKind::FileStream || !spec.checkpoint.is_empty();
+            |&input: &usize| inputs[input].row().kind == OptionKind::FileStream || !spec.checkpoint_files.is_empty();
         Self {
             attempt,
             basis,

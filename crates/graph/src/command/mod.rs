@@ -55,7 +55,7 @@ pub struct Command {
     pub is_reused: bool,
 }
 
-/// What a command with `checkpoint` rests on. An attempt carries on only from one that had the same.
+/// What a command with `checkpoint_files` rests on. An attempt carries on only from one that had the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Basis {
     pub step: StepId,

@@ -198,10 +198,10 @@ options! {
         "`true` gives the step the same absolute working folder and `HOME` on every engine, in every run with this cache."
     EmitWhen emit_when: EmitWhen, keyed: true,
         "How it declares a file of `emit` finished: it prints the path to the pipe `$OFFSHOOT_EMIT`, or renames the file into place."
-    Checkpoint checkpoint: Globs, keyed: false, not_with(Once, "may start again"), not_with(Live, "may start again"),
+    Checkpoint checkpoint_files: Globs, keyed: false, not_with(Once, "may start again"), not_with(Live, "may start again"),
         not_with(Emit, "may start again part of the way through"), not_with(Worker, "has its folder to itself"),
         not_with(Duplicate, "has one attempt at a time"), not_with(Services, "saves only its own state"),
-        "The newest file or folder that it renames to one of these paths is saved, and its next attempt finds it there. It starts once its inputs have ended."
+        "These and its kept files are [saved](spot-machines.md#checkpoints) each time it reads the pipe `$OFFSHOOT_CHECKPOINT`, and its next attempt finds them. It starts once its inputs have ended."
     Freeze freeze: OptOut, keyed: false,
         "`false` has it killed, and not frozen for up to two minutes, when its engine's parent is lost. Use it if it holds a lock elsewhere."
     Reports reports: Globs, keyed: true, not_with(Worker, "has its folder to itself"),

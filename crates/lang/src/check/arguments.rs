@@ -103,6 +103,12 @@ impl Checker<'_> {
                 }
                 (Some(slot), _) => Diagnostic::at(argument.span, format!("`{}` is given twice", slots.names[slot]))
                     .related(filled[slot][0].span, "first here"),
+                (None, Some(name)) if &*name.text == "checkpoint" && slots.names.contains(&"checkpoint_files") => {
+                    Diagnostic::at(name.span, format!("`{callee}` has no parameter `checkpoint`")).help(
+                        "write `checkpoint_files`, and have the command run `cat \"$OFFSHOOT_CHECKPOINT\" >/dev/null` \
+                         after the last write of each checkpoint",
+                    )
+                }
                 (None, Some(name)) => Diagnostic::at(name.span, format!("`{callee}` has no parameter `{}`", name.text))
                     .help(suggest_or_list(&name.text, slots.names, "parameters")),
                 (None, None) => Diagnostic::at(argument.span, format!("`{callee}` is given too many arguments"))

@@ -55,7 +55,7 @@ impl Checker<'_> {
             }
         }
         if !steps.is_empty() && options.values.contains_key(&CommandOption::Checkpoint) {
-            let message = "`steps` start again from the first, so they can't have `checkpoint`";
+            let message = "`steps` start again from the first, so they can't have `checkpoint_files`";
             let error = Diagnostic::at(spans[&CommandOption::Checkpoint], message);
             return self.fail(error.help("make the long step a command of its own"));
         }

@@ -1,6 +1,7 @@
 //! What it takes to run commands under a guard process: pipes, the line between an engine and its guard, and whole
 //! process trees.
 
+mod call_pipe;
 mod cgroup;
 mod container;
 mod disk_use;
@@ -24,6 +25,7 @@ use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use call_pipe::{Call, CallPipe};
 pub use cgroup::{
     Allotment, Cgroup, CgroupError, Refusal, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups,
     shows_no_refusal,

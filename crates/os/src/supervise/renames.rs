@@ -1,6 +1,5 @@
 //! Reports the files that are renamed into some folders, in order. Only Linux does.
 
-use super::PipeReader;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -15,10 +14,6 @@ pub enum Change {
     },
     /// A file was removed, or renamed.
     Left { path: PathBuf, rename: Option<u32> },
-    /// The same for a folder.
-    FolderLeft { path: PathBuf, rename: Option<u32> },
-    /// One or more writes to the pipe with this number.
-    Written(i32),
 }
 
 #[cfg(target_os = "linux")]
@@ -65,19 +60,9 @@ mod system {
             Ok(())
         }
 
-        /// Writes to it are reported under the number that this gives, in order with the renames.
-        pub fn add_pipe(&self, pipe: &PipeReader) -> io::Result<i32> {
-            Ok(inotify::add_watch(&self.queue, format!("/proc/self/fd/{}", pipe.descriptor()), WatchFlags::MODIFY)?)
-        }
-
         /// Returns when there may be renames. Take them until there are none.
         pub async fn readable(&self) -> io::Result<()> {
             self.queue.readable().await.map(|mut readiness| readiness.clear_ready())
-        }
-
-        /// Whether [`Self::take_changes`] failed only since some changes were dropped. Later ones are reported.
-        pub fn has_overflowed(error: &io::Error) -> bool {
-            Errno::from_io_error(error) == Some(Errno::NOBUFS)
         }
 
         /// It doesn't wait, and fails once renames may go unreported.
@@ -89,10 +74,6 @@ mod system {
                     Err(Errno::AGAIN) => break,
                     event => event?,
                 };
-                if event.events().contains(ReadFlags::MODIFY) {
-                    changes.push(Change::Written(event.wd()));
-                    continue;
-                }
                 // Only the queue's overflow has no folder.
                 let folder = self.names.get(&event.wd()).ok_or(Errno::NOBUFS)?;
                 let gone = || io::Error::other(format!("the folder `{}` was removed or moved", folder.display()));
@@ -101,13 +82,9 @@ mod system {
                 let (is_folder, rename) = (event.events().contains(ReadFlags::ISDIR), event.cookie());
                 if event.events().contains(ReadFlags::MOVED_TO) {
                     changes.push(Change::Renamed { path, is_folder, rename });
-                } else {
+                } else if !is_folder {
                     let rename = event.events().contains(ReadFlags::MOVED_FROM).then_some(rename);
-                    changes.push(if is_folder {
-                        Change::FolderLeft { path, rename }
-                    } else {
-                        Change::Left { path, rename }
-                    });
+                    changes.push(Change::Left { path, rename });
                 }
             }
             Ok(changes)
@@ -134,16 +111,8 @@ mod system {
             Ok(())
         }
 
-        pub fn add_pipe(&self, _pipe: &PipeReader) -> io::Result<i32> {
-            Err(io::ErrorKind::Unsupported.into())
-        }
-
         pub async fn readable(&self) -> io::Result<()> {
             std::future::pending().await
-        }
-
-        pub fn has_overflowed(_error: &io::Error) -> bool {
-            false
         }
 
         pub fn take_changes(&self) -> io::Result<Vec<Change>> {

@@ -100,7 +100,7 @@ pub struct Recipe {
     pub steps_max: u64,
     /// How many of the commands have `cache: true`. A seed's program is otherwise the same.
     pub cached_percent: u64,
-    /// Of the commands that could have `checkpoint`.
+    /// Of the commands that could have `checkpoint_files`.
     pub checkpoint_percent: u64,
     /// Of the `live` commands. With any, there are more of those.
     pub restart_percent: u64,

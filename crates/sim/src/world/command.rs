@@ -75,7 +75,7 @@ pub struct Command {
 impl Command {
     pub fn new(spec: &CommandSpec, script: Script, leaseholder: EngineId, dice: &mut Dice) -> Self {
         let unread: VecDeque<usize> = reading_order(spec).into();
-        let awaits_basis = !spec.checkpoint.is_empty();
+        let awaits_basis = !spec.checkpoint_files.is_empty();
         let trees = if awaits_basis { unread.len() } else { usize::from(spec.files) + usize::from(spec.shared) };
         Self {
             process: Process::start(script, 0),

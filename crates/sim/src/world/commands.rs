@@ -63,7 +63,7 @@ impl World<'_> {
             self.lose_command(engine, id);
             return Ok(());
         }
-        if spec.held || spec.files || spec.shared || !spec.checkpoint.is_empty() {
+        if spec.held || spec.files || spec.shared || !spec.checkpoint_files.is_empty() {
             Ok(())
         } else {
             self.start_process(engine, id)

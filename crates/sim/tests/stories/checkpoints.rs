@@ -6,7 +6,7 @@ use offshoot_sim::{Options, Tally, simulate};
 #[test]
 fn what_it_reads_is_settled_however_quickly_that_was_made() {
     let program = r#"let data = exec(["prepare", "prelude=900", "differs_from=0"]) on engine()
-        data | exec(["train", "differs_from=0"], checkpoint: ["saved"]) on engine() | write("model")"#;
+        data | exec(["train", "differs_from=0"], checkpoint_files: ["saved"]) on engine() | write("model")"#;
     story(program).tell(|run| {
         run.keep_running("train");
         run.until(|run| run.running("train") == 1);

@@ -4,19 +4,18 @@ use crate::seaweed::{keys, with_bucket};
 use crate::support::*;
 
 /// Six steps, each of which prints and leaves a file. The first attempt stops after its third checkpoint, and does `$THEN`.
-/// It renames that until it is saved, since a busy engine may hear of it too late to place it in the output.
 const JOB: &str = r#"
 attempt=$(tally "start$J"); n=$(ls ckpt | sort -n | tail -1); n=${n:-0}; mkdir -p made
 while [ $n -lt 6 ]; do
     n=$((n + 1)); tally "step$J" > /dev/null; echo "out $n"; echo "err $n" >&2; echo $n > made/$n
-    mkdir -p new/empty; echo $n > new/state; mv new ckpt/$n
+    mkdir -p new/empty; echo $n > new/state; mv new ckpt/$n; read < "$OFFSHOOT_CHECKPOINT"
     if [ $attempt$n = 13 ]; then
-        until sleep 0.5; [ -e "$LC_TEST_FOLDER/saved.released" ]; do mv ckpt/3 new; mv new ckpt/3; done
+        until [ -e "$LC_TEST_FOLDER/saved.released" ]; do sleep 0.05; done
         echo lost; echo lost >&2; eval "${THEN:-hold never}"
     fi
 done
 test -d ckpt/3/empty && test "$(cat ckpt/3/state)" = 3"#;
-const CALL: &str = r#"exec(["bash", "job.sh"], checkpoint: ["ckpt/*"]"#;
+const CALL: &str = r#"exec(["bash", "job.sh"], checkpoint_files: ["ckpt/*"]"#;
 const PRINTED: &str = "out 1\nout 2\nout 3\nout 4\nout 5\nout 6\n";
 
 fn start<'a>(folder: &'a Folder, state: &str, body: &str, jobs: usize) -> Run<'a> {
@@ -26,7 +25,7 @@ fn start<'a>(folder: &'a Folder, state: &str, body: &str, jobs: usize) -> Run<'a
         folder.start_in(state, &format!("treatment main({parameter}) {{ {} }}", body.replace("JOB", CALL)), given);
     wait_until("the checkpoints were saved", || {
         assert!(!run.has_ended(), "{}", run.stderr());
-        std::collections::BTreeSet::from_iter(run.stderr().lines().filter(|it| it.contains("saved `ckpt/3`"))).len()
+        std::collections::BTreeSet::from_iter(run.stderr().lines().filter(|it| it.contains("saved number 3"))).len()
             == jobs
     });
     folder.release("saved");
@@ -49,12 +48,12 @@ fn the_loss_of_its_engine_repeats_no_step_and_no_output_lacks_or_repeats_any() {
         job.stdout | write("out"); job.stderr | write("err"); job.files | write_files("kept")"#;
     let mut run = start(&folder, "s", body, 1);
     run.until_held("never", 1);
-    wait_until("only a manifest and a pack for each port and the matches were left", || {
-        saved_files(&folder).len() == 5
+    wait_until("only a manifest and a pack for each output and the files were left", || {
+        saved_files(&folder).len() == 4
     });
     let engine = run.engine_at(1);
     run.lose(&engine);
-    assert!(run.succeeds().stderr.contains("carries on from `ckpt/3`"));
+    assert!(run.succeeds().stderr.contains("carries on from number 3"));
     assert_eq!((folder.text("out"), folder.text("err")), (PRINTED.into(), PRINTED.replace("out", "err")));
     assert_eq!((folder.tally("step"), folder.files("kept").len()), (6, 6));
     assert!(!folder.has("s/checkpoints-1"));
@@ -67,11 +66,11 @@ fn kept_files_have_the_earlier_checkpoints_and_modes_and_lack_the_inputs_that_we
     let script = r#"if [ ! -e ckpt/2 ]; then
             mkdir done; mv todo/1 done; rm -r gone emptied/1.txt; chmod 700 todo; chmod 500 done
             ln -s "$PWD/done/1" link
-            for n in 1 2; do echo $n > new; mv new ckpt/$n; done; exit 1
+            for n in 1 2; do echo $n > new; mv new ckpt/$n; done; read < $OFFSHOOT_CHECKPOINT; exit 1
         fi
         test -d emptied; test ! -e gone; test -e link; rm link; stat -c %a todo done"#;
     let body = format!(
-        r#"let job = sh('''{script}''', files: read_files("in/**"), checkpoint: ["ckpt/*"], retries: 1,
+        r#"let job = sh('''{script}''', files: read_files("in/**"), checkpoint_files: ["ckpt/*"], retries: 1,
             keep: ["ckpt", "todo", "done"], keep_optional: ["link", "gone", "emptied/*.txt"])
         job.files | write_files("kept"); job.stdout | stdout()"#
     );
@@ -79,32 +78,62 @@ fn kept_files_have_the_earlier_checkpoints_and_modes_and_lack_the_inputs_that_we
     assert_eq!(folder.files("kept"), ["ckpt/1", "ckpt/2", "done/1", "todo/2"]);
 }
 
-/// `SAVE` makes the checkpoint of step `$n`, and `LOAD` prints that number. A busy engine may pass a checkpoint over, so the
-/// first attempt to come to step 2 fails there, and so does each that has to start from the beginning again.
+/// `SAVE` writes the checkpoint of step `$n`, and `LOAD` prints that number. The first attempt writes the third too, and fails
+/// before it asks.
 fn carries_on_with(save: &str, load: &str) {
     let folder = Folder::new();
-    let script = r#"touch status; n=$(LOAD || echo 0); start=$n
-        while ((n++ < 3)); do echo $n; sleep 0.3; SAVE; sleep 0.3; [ $start$n != 02 ]; done"#;
+    let script = r#"touch status; n=$(LOAD || echo 0); start=$n; echo from $start
+        while ((n++ < 3)); do echo $n; SAVE; [ $start$n != 03 ]; cat "$OFFSHOOT_CHECKPOINT" > /dev/null; done"#;
     let script = script.replace("SAVE", save).replace("LOAD", load);
     let body = format!(
-        r#"let job = sh('''{script}''', checkpoint: ["ckpt/*"], keep: ["status"], retries: 20)
+        r#"let job = sh('''{script}''', checkpoint_files: ["ckpt/*"], keep: ["status"], retries: 1)
         job.files | write_files("kept"); job.stdout | stdout()"#
     );
-    assert_eq!(folder.start_body(&body, "").succeeds().text(), "1\n2\n3\n");
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), "from 0\n1\n2\nfrom 2\n3\n", "{save}");
+}
+
+#[test]
+fn it_does_not_matter_how_the_files_came() {
+    carries_on_with("echo $n > ckpt/latest", "cat ckpt/latest");
+    carries_on_with("echo $n >> ckpt/all", "tail -n 1 ckpt/all");
+    carries_on_with("f=$(mktemp -p /dev/shm); echo $n > $f; mv $f ckpt/latest", "cat ckpt/latest");
+    carries_on_with("rm -rf ckpt; mkdir -p ckpt/$n; : > ckpt/$n/state", "ls ckpt | grep .");
+}
+
+#[test]
+fn the_next_attempt_finds_exactly_the_files_of_the_call() {
+    let folder = Folder::new();
+    ["ckpt/spent", "ckpt/old/part", "other"].iter().for_each(|it| folder.write(&format!("in/{it}"), "x"));
+    let script = r#"if [ $(tally start) != 1 ]; then find . -mindepth 1 | sort -V | xargs; exit; fi
+        rm -r ckpt/* other; touch $(seq -f ckpt/%g 12) ckpt/x.tmp unmatched; cat "$OFFSHOOT_CHECKPOINT"
+        rm ckpt/1; touch ckpt/13; exit 1"#;
+    let body = format!(
+        r#"sh('''{script}''', files: read_files("in/**"), checkpoint_files: ["ckpt/*", "!**/*.tmp"], retries: 1) | stdout()"#
+    );
+    let found = String::from_iter((1..=12).map(|n| format!(" ./ckpt/{n}")));
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), format!("taken\n./ckpt{found} ./other\n"));
+}
+
+#[test]
+fn a_call_with_no_match_saves_nothing_and_says_so() {
+    let script = r#"echo start; cat "$OFFSHOOT_CHECKPOINT"; [ $(tally start) != 1 ]"#;
+    let body = format!(r#"sh('''{script}''', checkpoint_files: ["ckpt/**"], retries: 1) | stdout()"#);
+    let ended = Folder::new().start_body(&body, "").succeeds();
+    assert_eq!(
+        ended.assert_says("number 1 isn't saved").text(),
+        "start\nnot taken: no file matches `checkpoint_files`\n"
+    );
+}
+
+#[test]
+fn the_option_that_went_by_renames_is_refused_with_what_to_write() {
+    let ended = Folder::new().start_body(r#"exec(["true"], checkpoint: ["state"])"#, "").ends("invalid");
+    ended.assert_says("write `checkpoint_files`").assert_says("$OFFSHOOT_CHECKPOINT");
 }
 
 #[test]
 fn a_checkpoint_comes_back_under_its_second_name() {
-    for pause in ["0", "0.7"] {
-        let save = format!("echo $n > new; mv new ckpt/next; sleep {pause}; mv ckpt/next ckpt/latest");
-        carries_on_with(&save, "cat ckpt/latest");
-    }
-}
-
-#[test]
-fn a_second_name_keeps_the_first_place_in_the_output() {
-    let save = "echo $n > new; mv new ckpt/latest; sleep 0.3; [ $start$n != 02 ] || echo lost; sleep 0.3; mv ckpt/latest ckpt/old";
-    carries_on_with(save, "cat ckpt/latest || cat ckpt/old");
+    carries_on_with("echo $n > new; mv new ckpt/next; mv ckpt/next ckpt/latest", "cat ckpt/latest");
 }
 
 #[test]
@@ -128,11 +157,12 @@ fn a_pointer_comes_back_with_what_it_names() {
 fn a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved() {
     let folder = Folder::new();
     let script = r#"until [ -e "$LC_TEST_FOLDER/saved.released" ]; do
-            : > new; mv new state; start=$SECONDS; while ((SECONDS == start)); do echo $((++n)) > status; done
+            : > new; mv new state; read < $OFFSHOOT_CHECKPOINT; start=$SECONDS; while ((SECONDS == start)); do echo $((++n)) > status; done
         done"#;
-    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], keep: ["status"]).files | write_files("kept")"#);
+    let body =
+        format!(r#"sh('''{script}''', checkpoint_files: ["state"], keep: ["status"]).files | write_files("kept")"#);
     let run = folder.start_body(&body, "");
-    wait_until("one was saved", || run.stderr().contains("saved `state`"));
+    wait_until("one was saved", || run.stderr().contains("saved number"));
     folder.release("saved");
     run.succeeds();
 }
@@ -140,10 +170,10 @@ fn a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved() {
 #[test]
 fn what_follows_a_checkpoint_at_the_very_start_is_given_once() {
     let folder = Folder::new();
-    let script = r#"if [ ! -e state ]; then echo first; : > new; mv new state; fi
+    let script = r#"if [ ! -e state ]; then echo first; : > new; mv new state; read < $OFFSHOOT_CHECKPOINT; fi
         echo second; [ -e "$LC_TEST_FOLDER/tried$N" ] || { : > "$LC_TEST_FOLDER/tried$N"; exit 1; }"#;
     let body = format!(
-        r#"range(200) | each(n => exec(["sh", "-c", '''{script}'''], env: {{ N: n }}, checkpoint: ["state"], retries: 1),
+        r#"range(200) | each(n => exec(["sh", "-c", '''{script}'''], env: {{ N: n }}, checkpoint_files: ["state"], retries: 1),
             width: 20) | stdout()"#
     );
     assert_eq!(folder.start_body(&body, "").succeeds().text(), "first\nsecond\n".repeat(200));
@@ -151,8 +181,8 @@ fn what_follows_a_checkpoint_at_the_very_start_is_given_once() {
 
 #[test]
 fn kept_files_come_back_although_nothing_reads_them() {
-    let script = "if [ ! -e state ]; then echo kept > settings; : > new; mv new state; exit 1; fi; cat settings";
-    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], keep: ["settings"], retries: 1) | stdout()"#);
+    let script = "if [ ! -e state ]; then echo kept > settings; : > new; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 1; fi; cat settings";
+    let body = format!(r#"sh('''{script}''', checkpoint_files: ["state"], keep: ["settings"], retries: 1) | stdout()"#);
     assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "kept\n");
 }
 
@@ -160,8 +190,8 @@ fn kept_files_come_back_although_nothing_reads_them() {
 fn a_secret_in_stderr_is_saved_masked() {
     let folder = Folder::new();
     folder.write("key", "sesame-4f9a1c77");
-    let script = r#"if [ ! -e state ]; then echo "with $KEY" >&2; : > new; mv new state; exit 1; fi; echo done >&2"#;
-    let call = format!(r#"sh('''{script}''', checkpoint: ["state"], env: {{ KEY: key }})"#);
+    let script = r#"if [ ! -e state ]; then echo "with $KEY" >&2; : > new; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 1; fi; echo done >&2"#;
+    let call = format!(r#"sh('''{script}''', checkpoint_files: ["state"], env: {{ KEY: key }})"#);
     let program = format!(r#"treatment main(key: Secret) {{ {call}.stderr | write("err") }}"#);
     let mut run = folder.start_in("s", &program, "key=file:key");
     wait_until("it failed", || run.has_ended());
@@ -174,9 +204,10 @@ fn a_secret_in_stderr_is_saved_masked() {
 fn a_drained_command_can_read_the_rest_of_its_input() {
     let folder = Folder::new();
     let script = r#"if [ $(tally start) != 1 ]; then cat state; exit; fi
-        trap 'wc -c > new; mv new state; exit 143' TERM; hold never < /dev/null || :"#;
-    let body =
-        format!(r#"sh('''{script}''', stdin: random_bytes(20MiB, 1), checkpoint: ["state"]) on engine() | stdout()"#);
+        trap 'wc -c > new; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 143' TERM; hold never < /dev/null || :"#;
+    let body = format!(
+        r#"sh('''{script}''', stdin: random_bytes(20MiB, 1), checkpoint_files: ["state"]) on engine() | stdout()"#
+    );
     let mut run = folder.start_body(&body, "--grace 60s");
     run.until_held("never", 1);
     let engine = run.engine_at(1);
@@ -188,18 +219,18 @@ fn a_drained_command_can_read_the_rest_of_its_input() {
 fn one_that_follows_the_signal_of_a_shutdown_is_passed_over() {
     // Its parent is its guard.
     let script = r#"if [ $(tally start) != 1 ]; then cat state || echo afresh; exit; fi
-        trap '' TERM; kill -TERM $PPID; echo cut > new; mv new state; exit 1"#;
-    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 1) on engine() | stdout()"#);
+        trap '' TERM; kill -TERM $PPID; echo cut > new; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 1"#;
+    let body = format!(r#"sh('''{script}''', checkpoint_files: ["state"], retries: 1) on engine() | stdout()"#);
     assert_eq!(Folder::new().start_body(&body, "").succeeds().text(), "afresh\n");
 }
 
 #[test]
 fn what_only_a_snapshot_has_takes_none_of_its_disk() {
     let folder = Folder::new();
-    let script = "head -c 15M /dev/urandom > a; : > new; mv new state; hold saved; rm a; head -c 15M /dev/urandom > b";
-    let call = format!(r#"sh('''{script}''', checkpoint: ["state"], keep_optional: ["a"])"#);
+    let script = "head -c 15M /dev/urandom > a; : > new; mv new state; read < $OFFSHOOT_CHECKPOINT; hold saved; rm a; head -c 15M /dev/urandom > b";
+    let call = format!(r#"sh('''{script}''', checkpoint_files: ["state"], keep_optional: ["a"])"#);
     let run = folder.start_body(&format!(r#"({call}.files on engine(disk: 20MiB)) | write_files("kept")"#), "");
-    wait_until("it was saved", || run.stderr().contains("saved `state`"));
+    wait_until("it was saved", || run.stderr().contains("saved number"));
     folder.release("saved");
     run.succeeds();
 }
@@ -278,9 +309,11 @@ fn a_try_salvages_what_earlier_attempts_printed_and_reuse_takes_the_whole() {
 fn a_drained_command_is_carried_on_from_what_it_saved_over_a_lease_after_sigterm() {
     let folder = Folder::new();
     let script = r#"if [ -e state ]; then cat state; exit; fi
-        trap 'sleep 11; echo before; echo after > new; mv new state; exit 143' TERM; hold never || :"#;
-    let mut run = folder
-        .start_body(&format!(r#"sh('''{script}''', checkpoint: ["state"]) on engine() | stdout()"#), "--grace 60s");
+        trap 'sleep 11; echo before; echo after > new; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 143' TERM; hold never || :"#;
+    let mut run = folder.start_body(
+        &format!(r#"sh('''{script}''', checkpoint_files: ["state"]) on engine() | stdout()"#),
+        "--grace 60s",
+    );
     run.until_held("never", 1);
     let engine = run.engine_at(1);
     folder.signal(engine.pid, processes::Signal::TERM);
@@ -288,14 +321,14 @@ fn a_drained_command_is_carried_on_from_what_it_saved_over_a_lease_after_sigterm
 }
 
 #[test]
-fn a_command_that_never_stops_printing_or_renaming_gives_each_line_once() {
+fn a_command_that_never_stops_printing_or_asking_gives_each_line_once() {
     let folder = Folder::new();
     let script = r#"a=$(tally start); n=$(cat state 2>/dev/null || echo 0)
         while [ $n -lt 400 ]; do
-            n=$((n + 1)); echo $n; echo $n > new; mv new state
+            n=$((n + 1)); echo $n; echo $n > new; mv new state; read < $OFFSHOOT_CHECKPOINT
             if [ $n = $((a * 130)) ]; then echo lost; exit 1; fi
         done"#;
-    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 3) | stdout()"#);
+    let body = format!(r#"sh('''{script}''', checkpoint_files: ["state"], retries: 3) | stdout()"#);
     assert_eq!(folder.start_body(&body, "").succeeds().text(), String::from_iter((1..=400).map(|n| format!("{n}\n"))));
 }
 
@@ -304,11 +337,11 @@ fn no_later_checkpoint_comes_back_among_the_kept_files() {
     let folder = Folder::new();
     let script = r#"a=$(tally start); n=$(ls ckpt | sort -n | tail -1)
         while [ ${n:=0} -lt 200 ]; do
-            n=$((n + 1)); echo $n; echo $n > new; mv new ckpt/$n
+            n=$((n + 1)); echo $n; echo $n > new; mv new ckpt/$n; read < $OFFSHOOT_CHECKPOINT
             if [ $n = $((a * 60)) ]; then echo lost; exit 1; fi
         done"#;
     let body = format!(
-        r#"let job = sh('''{script}''', checkpoint: ["ckpt/*"], keep: ["ckpt"], retries: 3)
+        r#"let job = sh('''{script}''', checkpoint_files: ["ckpt/*"], keep: ["ckpt"], retries: 3)
         job.files | write_files("kept"); job.stdout | stdout()"#
     );
     assert_eq!(folder.start_body(&body, "").succeeds().text(), String::from_iter((1..=200).map(|n| format!("{n}\n"))));
@@ -319,8 +352,8 @@ fn no_later_checkpoint_comes_back_among_the_kept_files() {
 fn one_that_is_far_larger_than_memory_comes_back_whole() {
     let folder = Folder::new();
     let script = r#"if [ -e state ]; then cksum < state; else
-        head -c 300000000 /dev/urandom | tee new | cksum; mv new state; exit 1; fi"#;
-    let body = format!(r#"sh('''{script}''', checkpoint: ["state"], retries: 1) on engine() | stdout()"#);
+        head -c 300000000 /dev/urandom | tee new | cksum; mv new state; read < $OFFSHOOT_CHECKPOINT; exit 1; fi"#;
+    let body = format!(r#"sh('''{script}''', checkpoint_files: ["state"], retries: 1) on engine() | stdout()"#);
     let ended = folder.start_body(&body, "--memory 96MiB").succeeds();
     ended.assert_kept_to(96);
     assert!(matches!(Vec::from_iter(ended.text().lines())[..], [made, found] if made == found));

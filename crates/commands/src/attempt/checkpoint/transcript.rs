@@ -10,7 +10,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 /// The scratch disk's room is looked at once for this much output.
 const ROOM_LOOK_BYTES: u64 = 16 << 20;
@@ -23,16 +23,20 @@ pub struct Transcript {
     pub inherited: u64,
     /// How much the file has, or why it gets no more.
     written: watch::Sender<Result<u64, io::ErrorKind>>,
-    pub(super) pipe: OnceLock<Arc<PipeReader>>,
+    pipe: OnceLock<Arc<PipeReader>>,
     /// Where the bytes that are in the pipe begin.
     taken: Mutex<u64>,
-    pub(super) has_grown: Notify,
 }
 
 impl Transcript {
     pub(super) fn new(file: File, inherited: u64) -> Self {
-        let (written, (pipe, has_grown)) = (watch::Sender::new(Ok(inherited)), Default::default());
-        Self { file, inherited, written, pipe, taken: inherited.into(), has_grown }
+        Self {
+            file,
+            inherited,
+            written: watch::Sender::new(Ok(inherited)),
+            pipe: OnceLock::new(),
+            taken: inherited.into(),
+        }
     }
 
     pub(super) fn following(self: &Arc<Self>, pipe: &Arc<PipeReader>) -> Arc<Self> {
@@ -54,7 +58,6 @@ impl Transcript {
             *taken += data.len() as u64;
             (data, *taken)
         };
-        self.has_grown.notify_one();
         let (this, copy, written) = (self.clone(), data.clone(), *self.written.borrow());
         if let Ok(start) = written {
             let scratch = resources.scratch.clone();

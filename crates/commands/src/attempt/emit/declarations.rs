@@ -137,7 +137,7 @@ fn inode_at(path: &Path) -> io::Result<u64> {
 }
 
 /// The folders on the way are watched too, since moving one moves those in it.
-pub fn make_and_watch(work: &Path, folders: &[PathBuf]) -> io::Result<RenameWatch> {
+fn make_and_watch(work: &Path, folders: &[PathBuf]) -> io::Result<RenameWatch> {
     let mut watch = RenameWatch::new()?;
     for folder in folders.iter().flat_map(|folder| Vec::from_iter(folder.ancestors()).into_iter().rev()) {
         let on_disk = work.join(folder);

@@ -5,7 +5,7 @@ mod declarations;
 mod patterns;
 mod snapshots;
 
-pub use declarations::{PIPE_VARIABLE, make_and_watch, pipe_path};
+pub use declarations::{PIPE_VARIABLE, pipe_path};
 pub use patterns::Patterns;
 pub use snapshots::Version;
 

@@ -152,7 +152,7 @@ struct Choice {
 
 impl Choice {
     fn new(spec: &CommandSpec) -> Result<Self, String> {
-        let given = [&spec.keep, &spec.keep_optional, &spec.emit, &spec.reports, &spec.checkpoint]
+        let given = [&spec.keep, &spec.keep_optional, &spec.emit, &spec.reports, &spec.checkpoint_files]
             .into_iter()
             .filter(|it| !it.is_empty());
         // An exclusion may turn out to be a file's very name, and then excludes no other.

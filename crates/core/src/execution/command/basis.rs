@@ -1,4 +1,4 @@
-//! Tells a command with `checkpoint` all that it rests on, so that it carries on only from an attempt that had the same.
+//! Tells a command with `checkpoint_files` all that it rests on, so that it carries on only from an attempt that had the same.
 
 use super::{Execution, Feed, NodeId, State};
 use crate::CommandOrder;
@@ -7,8 +7,9 @@ use offshoot_graph::{Basis, CommandSpec};
 impl Execution {
     /// Of all but its inputs, for a command that has its secrets and its image.
     pub(super) fn begin_basis(&self, id: NodeId, spec: &CommandSpec) -> Option<Box<[u8; 32]>> {
-        let given = || (basic_options(spec), spec.read, &spec.checkpoint, self.node_path(id), self.body_stamp(id));
-        (!spec.checkpoint.is_empty()).then(|| Box::new(digest(&given())))
+        let given =
+            || (basic_options(spec), spec.read, &spec.checkpoint_files, self.node_path(id), self.body_stamp(id));
+        (!spec.checkpoint_files.is_empty()).then(|| Box::new(digest(&given())))
     }
 
     /// The end of an input stands for its bytes, and for the attempts that made them.

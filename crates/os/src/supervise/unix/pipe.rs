@@ -128,11 +128,6 @@ impl PipeReader {
         self.0.queued_bytes()
     }
 
-    #[cfg(target_os = "linux")]
-    pub(in crate::supervise) fn descriptor(&self) -> i32 {
-        self.0.pipe.as_raw_fd()
-    }
-
     /// Takes what is there now, up to `bytes_max`, and allocates only that much.
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
@@ -164,7 +159,7 @@ impl NamedPipe {
     }
 }
 
-fn make_named(path: &Path) -> io::Result<()> {
+pub(in crate::supervise) fn make_named(path: &Path) -> io::Result<()> {
     let name = std::ffi::CString::new(crate::path_bytes(path))?;
     // SAFETY: the name ends in a zero and outlives the call.
     if unsafe { libc::mkfifo(name.as_ptr(), 0o600) } == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
