@@ -21,6 +21,8 @@ a command reads, with the mechanism that it has for gates.
 
 ## Where in the output a checkpoint falls
 
+[The rule for checkpoints](rule-checkpoints.md) has since replaced the renames of this section.
+
 A rename is heard of after the fact. Counting the pipe's bytes then would repeat lines, and the last count before it would lose
 some. inotify reports writes to a pipe in order with renames, but without lengths, which settles the place unless the command
 printed just before the rename too. Such a checkpoint is passed over, never guessed.

@@ -1,8 +1,6 @@
 # false-end-if-guards-child-killed
 
-Status: open
-Part: 1
-Summary: An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of its half input, and publishes that.
+Status: limit
 
 - **Found by** a model.
 - **How it showed.** An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of
@@ -17,4 +15,5 @@ Summary: An engine, its guard and the sweeper are killed together. A program und
   such rights no fix is possible, since any holder can be killed too.
 - **Mind.** in a PID namespace a command's `$$` is no longer the machine's number for it. That breaks pid files, and cases
   that signal a command by it, such as `sh-substitution-sigterm`.
-- **Test.** `checks/open-bugs/tests/false-end-if-guards-child-killed`, which is expected to fail.
+- **Why it stays.** A pipe ends cleanly once all its writers are killed, and any writer can be. A socket would report the cut, but `/dev/stdin` can't open one.
+- **Offered.** `files`, which are whole before the command starts.

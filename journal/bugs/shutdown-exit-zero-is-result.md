@@ -1,8 +1,6 @@
 # shutdown-exit-zero-is-result
 
-Status: open
-Part: 1
-Summary: A shutdown signals a command half a second before its guard and engine. The command exits with 0 on SIGTERM, and its cut output is saved and cached.
+Status: limit
 
 - **Found by** a model.
 - **How it showed.** A shutdown signals a command half a second before its guard and engine. The command exits with 0 on
@@ -15,4 +13,5 @@ Summary: A shutdown signals a command half a second before its guard and engine.
 - **A fix to try.** no whole fix is possible without tracing the command's signals, since its exit looks like any other. It
   can be narrowed: drop a result that is neither acknowledged nor cached if the guard is signalled soon after, at the cost of
   a wait.
-- **Test.** `checks/open-bugs/tests/shutdown-exit-zero-is-result`, which is expected to fail.
+- **Why it stays.** The command itself reported success for cut work, and no timer could tell that from whole work.
+- **Offered.** The units in `deploy/systemd` signal only the agent.

@@ -1,8 +1,6 @@
 # silent-refused-write-caught
 
-Status: open
-Part: 1
-Summary: A command reserves more room than the scratch disk has, in one request, and its log doesn't end by saying so. `try` takes that for its own failure.
+Status: limit
 
 - **Found by** a model, as what remains of [large-refused-write-caught](large-refused-write-caught.md).
 - **How it showed.** A command reserves more room than the scratch disk has, in one request, and its log doesn't end by saying
@@ -10,4 +8,5 @@ Summary: A command reserves more room than the scratch disk has, in one request,
 - **Cause.** The system keeps no record of a refused write.
 - **Tried.** Judging by what a parent can see, and tracing the writes: see
   [full-scratch-leaves-no-trace](full-scratch-leaves-no-trace.md).
-- **Test.** `checks/open-bugs/tests/silent-refused-write-caught`, which is expected to fail.
+- **Why it stays.** The kernel keeps no record of a refused write, and the words of a log are no evidence: see [log-text-ends-run](log-text-ends-run.md).
+- **Offered.** `disk`, which reserves the room.

@@ -279,7 +279,7 @@ fn commands_work_in_a_sandbox_as_they_do_outside() {
         second: '''{ sleep 0.3; busybox wget -qO - http://127.0.0.1/own >> late; } & setsid sleep 600 &''',
     ), services: (web: (run: ["busybox", "httpd", "-f"], ready: '''busybox wget -O /dev/null http://127.0.0.1/own''')),
         files: "a" | bytes() | file("own"), shared: "b" | bytes() | file("common"), pipes: (piped: "c" | bytes()),
-        emit: ["early"], emit_when: "named", keep: ["late"]).files on engine()"#;
+        emit: ["early"], emit_when: "named", keep: ["late"], daemons: true).files on engine()"#;
     assert_eq!(teams.site.output(&format!("({steps}) | each(file => file.data)"), &options), "abcy\na");
     let worker = r#"range(3) | each(n => items([n]) | to_json() | sh('''
         while read -r line; do

@@ -2,13 +2,11 @@
 
 use super::folder::Folder;
 use super::{Attempt, Step, failure};
-use crate::runner::lock;
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandOutcome::{Failed, Killed, Lost, OverLimit, Rejected, Trouble};
 use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::Mutex;
 use std::time::Duration;
 
 /// About what a command can fill, and free again, between two looks.
@@ -20,37 +18,6 @@ const SPARED_BYTES: u64 = 4 << 30;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Only a write tells of a quota, or of a disk that has died.
 const PROBE_BYTES: usize = 256 << 10;
-
-/// The end of an attempt's log. Nothing else tells of one large request that was refused whole.
-#[derive(Default)]
-pub(super) struct LastWords {
-    all: Mutex<Vec<u8>>,
-    /// The same, with what the current step has printed blanked out.
-    of_services: Mutex<Vec<u8>>,
-}
-
-impl LastWords {
-    const BYTES: usize = 1024;
-
-    pub fn add(&self, text: &[u8], is_of_service: bool) {
-        let new = &text[text.len().saturating_sub(Self::BYTES)..];
-        let blanked = if is_of_service { new } else { &[0; Self::BYTES][..new.len()] };
-        for (mut kept, new) in [(lock(&self.all), new), (lock(&self.of_services), blanked)] {
-            let excess = (kept.len() + new.len()).saturating_sub(Self::BYTES);
-            kept.drain(..excess);
-            kept.extend(new);
-        }
-    }
-
-    pub fn forget_step(&self) {
-        lock(&self.all).clone_from(&lock(&self.of_services));
-    }
-
-    pub fn tell_of_full_disk(&self) -> bool {
-        let words = b"No space left on device";
-        lock(&self.all).windows(words.len()).any(|it| it.eq_ignore_ascii_case(words))
-    }
-}
 
 /// Gives an engine's commands a file system in `scratch`, which holds their `disk` and the reserve. A refused write leaves
 /// no trace, so they are still measured. Call it before any thread starts.
@@ -93,8 +60,7 @@ impl Attempt {
         };
         self.probe_disk(folder).await?;
         self.look_at_disk(folder, self.spec.limits.disk).await;
-        let told = self.last_words.tell_of_full_disk().then_some("refused it a write, to go by the end of its log");
-        let Some(lack) = self.disk_lack.get().map(String::as_str).or(told) else { return result };
+        let Some(lack) = self.disk_lack.get() else { return result };
         Err(OverLimit(format!(
             "it failed ({how}) when its scratch disk, at {}, had {lack}. That may be the cause, so the failure doesn't \
              count. Make room, or give --scratch a larger disk",

@@ -85,6 +85,10 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
         Err(format!("{name:?} can't be the name of an environment variable"))
     } else if spec.worker && (argvs.len() > 1 || !spec.step_settings.is_empty()) {
         Err("a worker is one program, and can't have steps".into())
+    } else if cfg!(windows) && spec.stdin && argvs.len() > 1 {
+        Err("Windows can't tell what a step has left of its input, so several `steps` can't have `stdin` there. \
+             Give it in `files`"
+            .into())
     } else if spec.pipes.len() > NAMED_PIPES_MAX {
         Err(format!("a command can have at most {NAMED_PIPES_MAX} pipes"))
     } else if let Some(name) = spec.pipes.iter().find(|name| name.contains('/')) {
@@ -194,11 +198,9 @@ impl Pipes {
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: Vec::from_iter(stdin_end) };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
             let (pipe, end) = PipeReader::new()?;
-            // A worker's later items may have a timeout.
-            if spec.timeout_of(step).is_some() || spec.worker {
-                timer.watch_output(&end)?;
-            }
-            pipes.outputs.push(Output { name, pipe: Arc::new(pipe), logged, step, transcript: None });
+            let pipe = Arc::new(pipe);
+            timer.watch_output(&pipe);
+            pipes.outputs.push(Output { name, pipe, logged, step, transcript: None });
             pipes.ends.push(end);
         }
         let stdin = stdin.map(|stdin| (None, stdin));
@@ -276,11 +278,13 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let awaited = match step {
         SERVICE => Awaited::All,
         _ if gives_files || step < spec.later_steps.len() => Awaited::Session,
-        _ => Awaited::Printers,
+        _ => Awaited::NoOthers,
     };
     let prints_outputs = !matches!(step, SERVICE | PROBE) && !spec.worker;
     let read =
         [CommandOutput::Stdout, CommandOutput::Stderr].map(|output| prints_outputs && spec.read[output as usize]);
+    let keeps_files = kept.iter().chain([&emitted, &spec.cache_folders]).any(|it| !it.is_empty());
+    let awaits_daemons = prints_outputs && keeps_files && !spec.daemons;
     let container = container.map(|container| container.keeper);
     let account = attempt.account.id();
     Launch {
@@ -298,6 +302,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         kept,
         emitted,
         awaited,
+        awaits_daemons,
         read,
     }
 }

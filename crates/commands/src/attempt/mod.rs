@@ -139,13 +139,16 @@ pub struct Attempt {
     additions: std::sync::Mutex<Option<Arc<crate::container::Additions>>>,
     /// Its whole `stdin`, while that passes from a step which has read none of it to the next.
     unread_stdin: std::sync::Mutex<Option<Box<Feeds>>>,
-    last_words: disk::LastWords,
     /// How often the guard had been signalled before its start, if a later signal voids its output.
     stop_signals: OnceLock<u32>,
     /// Why some of its output was dropped.
     voided: SetOnce<CommandOutcome>,
     /// What its scratch disk had, when that was first seen to be too little.
     disk_lack: SetOnce<String>,
+    /// A folder on that disk, from its start on.
+    disk_base: OnceLock<std::path::PathBuf>,
+    /// The log has said that its output waits for its status.
+    has_told_of_wait: AtomicBool,
     /// Of the folders that its processes work in.
     meter: std::sync::Mutex<Arc<meter::Meter>>,
     /// What its engine's commands had on the disk, when that was first seen to be more than their `disk`.
@@ -238,6 +241,8 @@ impl Attempt {
             has_finished_work: false.into(),
             has_cut_service,
             disk_lack: SetOnce::new(),
+            disk_base: OnceLock::new(),
+            has_told_of_wait: false.into(),
             meter: Default::default(),
             is_unwanted: SetOnce::new(),
             voided: SetOnce::new(),
@@ -247,7 +252,6 @@ impl Attempt {
             given: OnceLock::new(),
             additions: Default::default(),
             unread_stdin: Default::default(),
-            last_words: Default::default(),
             muted: SetOnce::new(),
             failed_step: OnceLock::new(),
             began: OnceLock::new(),
@@ -346,6 +350,7 @@ impl Attempt {
         let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
         Box::pin(self.note_given(folder)).await?;
         Box::pin(self.count_stop_signals()).await?;
+        _ = self.disk_base.set(folder.base().into());
         let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
@@ -396,8 +401,8 @@ impl Attempt {
         let moved = steps::drain(tasks).await;
         match result.and_then(|status| moved.map(|()| status)) {
             Ok(_) if was_cut_short => Err(KILLED),
-            Ok(status) if !self.last_words.tell_of_full_disk() => Ok(status),
-            doubtful => self.blame_disk(folder, doubtful).await,
+            Ok(status) => Ok(status),
+            failure => self.blame_disk(folder, failure).await,
         }
     }
 
@@ -455,11 +460,6 @@ impl Attempt {
     }
 
     fn log(&self, text: Bytes) {
-        self.log_of(text, false);
-    }
-
-    fn log_of(&self, text: Bytes, is_of_service: bool) {
-        self.last_words.add(&text, is_of_service);
         if text.is_empty() { self.log_is_free.notify_one() } else { self.emit(CommandEvent::Log(text)) }
     }
 

@@ -153,7 +153,7 @@ impl Output {
     }
 
     async fn may_give(&self, attempt: &Attempt) -> bool {
-        attempt.may_give_output().await.is_ok() && attempt.outlasts_disk_lack(self.step, &self.pipe).await
+        attempt.may_give_output().await.is_ok() && Box::pin(attempt.outlasts_disk_lack(self.step, &self.pipe)).await
     }
 
     fn is_masked(&self, attempt: &Attempt) -> bool {

@@ -237,7 +237,7 @@ async fn log(
             *lock(held_since) = Some(Instant::now());
             attempt.turn_to_log().await;
             *lock(held_since) = None;
-            attempt.log_of(named.into(), true);
+            attempt.log(named.into());
         }
     }
 }

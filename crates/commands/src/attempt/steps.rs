@@ -73,11 +73,6 @@ impl Attempt {
                 if self.abandoned.initialized() {
                     break;
                 }
-                // Only now is the last step's log whole.
-                if self.last_words.tell_of_full_disk() {
-                    Box::pin(self.blame_disk(folder, Ok(status))).await?;
-                    self.last_words.forget_step();
-                }
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
                     self.tell_findings(None);
                     // The run may end for another reason while the later steps run.
@@ -251,7 +246,17 @@ impl Attempt {
             ))),
             Some(CutOff::Job(program)) => Err(CommandOutcome::Failed(format!(
                 "its background job `{program}` was still running {grace:?} after the command had exited, and was killed, \
-                 so its output may be incomplete. Have the command `wait` for it or stop it, or start a daemon with `setsid`"
+                 so its output may be incomplete. Have the command `wait` for it or stop it. If it writes no output, start it \
+                 with `setsid` and say `daemons: true`"
+            ))),
+            Some(CutOff::Daemon(program)) => Err(CommandOutcome::Failed(format!(
+                "its daemon `{program}` was still running {grace:?} after the command had exited, and was killed, so the \
+                 files that it keeps may be incomplete. Have the command stop it, or say `daemons: true` if it may be killed"
+            ))),
+            Some(CutOff::Holder { program, output }) => Err(CommandOutcome::Failed(format!(
+                "{} still held its `{output}` {grace:?} after the command had exited, so that may be incomplete. Have the \
+                 command `wait` for it or stop it, or redirect its output, as in `server > log 2>&1 &`",
+                program.map_or("a process that can't be looked into".into(), |program| format!("`{program}`"))
             ))),
             None => Ok(status),
         }

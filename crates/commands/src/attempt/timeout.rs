@@ -5,8 +5,7 @@
 //! sleeps through a whole timeout, and not on those pipes, is stuck all the same.
 
 use crate::guard::OpenAccount;
-use offshoot_os::supervise::{PipeEnd, PipeWriter, Rest, tree_cpu_time};
-use std::io;
+use offshoot_os::supervise::{PipeReader, PipeWriter, Rest, tree_cpu_time};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -22,7 +21,7 @@ pub struct Timer {
     input_identities: Vec<u64>,
     /// Its orphans go to its sandbox, where they aren't looked for.
     is_sandboxed: bool,
-    outputs: Vec<PipeEnd>,
+    outputs: Vec<Weak<PipeReader>>,
     /// It has more than one holder while a read of a mounted file waits.
     reads: Weak<()>,
 }
@@ -37,9 +36,8 @@ impl Timer {
         self.inputs.push(Arc::downgrade(pipe));
     }
 
-    pub fn watch_output(&mut self, commands_end: &PipeEnd) -> io::Result<()> {
-        self.outputs.push(commands_end.try_clone()?);
-        Ok(())
+    pub fn watch_output(&mut self, pipe: &Arc<PipeReader>) {
+        self.outputs.push(Arc::downgrade(pipe));
     }
 
     pub fn watch_reads(&mut self, reads: Weak<()>) {
@@ -72,7 +70,7 @@ impl Timer {
     }
 
     fn is_held_up(&self) -> bool {
-        self.outputs.iter().any(PipeEnd::is_full) || self.reads.strong_count() > 1
+        self.outputs.iter().filter_map(Weak::upgrade).any(|output| output.is_full()) || self.reads.strong_count() > 1
     }
 
     fn rest(&self) -> Option<Rest> {

@@ -1,15 +1,14 @@
 //! Keeps back what an attempt gives after it has met a limit or a shutdown, if that could be used before its outcome is known.
 
+use super::disk::lack_of_room;
 use super::{Attempt, Step};
 use offshoot_graph::CommandOutcome;
 use offshoot_os::supervise::PipeReader;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-/// How long output waits for its step's status while the scratch disk is short of room.
-const HOLD_MAX: Duration = Duration::from_secs(2);
-const HOLD_POLL: Duration = Duration::from_millis(1);
-/// A pipe that holds this much may be full, so that the command can't come to its end.
-const CROWDED_PIPE_BYTES: usize = 32 << 10;
+/// How often a pipe whose output waits is looked at.
+const HOLD_POLL: Duration = Duration::from_millis(20);
 
 impl Attempt {
     /// The output of a `repeatable` command is acknowledged at once, and a reader that has enough stops an unchecked one.
@@ -54,17 +53,42 @@ impl Attempt {
         _ = self.abandoned.set(());
     }
 
-    /// Only a status tells whether a write was refused. A command may never end by itself, so the wait for that is bounded.
-    pub(super) async fn outlasts_disk_lack(&self, step: usize, pipe: &PipeReader) -> bool {
-        if !self.is_trusted_early() || !self.disk_lack.initialized() {
-            return true;
+    /// Asked before each batch. Only a status tells whether a write was refused, so output that would be used at once must
+    /// wait for that if the disk has lacked its reserve. Gives what it had.
+    pub(super) async fn lack_that_holds_output(&self) -> Option<&str> {
+        let base = self.disk_base.get().filter(|_| self.is_trusted_early())?.clone();
+        if !self.disk_lack.initialized() {
+            _ = self.disk_lack.set(self.resources.on_disk(move || lack_of_room(&base, None)).await?);
         }
-        let ended = async {
-            while pipe.queued_bytes() < CROWDED_PIPE_BYTES && !self.exited[step].initialized() {
-                tokio::time::sleep(HOLD_POLL).await;
+        self.disk_lack.get().map(String::as_str)
+    }
+
+    pub(super) async fn tell_of_wait(&self, lack: &str) {
+        if !self.has_told_of_wait.swap(true, Ordering::Relaxed) {
+            self.say(&format!("[its output waits for its status, since its scratch disk had {lack}]")).await;
+        }
+    }
+
+    /// Gives whether the batch that was taken from this pipe may be passed on. It can't wait if the command waits for it.
+    pub(super) async fn outlasts_disk_lack(&self, step: usize, pipe: &PipeReader) -> bool {
+        if self.exited[step].initialized() {
+            return !self.disk_lack.initialized() || !self.is_trusted_early() || !self.abandoned.initialized();
+        }
+        let Some(lack) = self.lack_that_holds_output().await else { return true };
+        let mut was_full = false;
+        while !self.abandoned.initialized() && tokio::time::timeout(HOLD_POLL, self.exited[step].wait()).await.is_err()
+        {
+            // Its last write may just have filled it.
+            if std::mem::replace(&mut was_full, pipe.is_full()) && was_full {
+                _ = self.voided.set(CommandOutcome::OverLimit(format!(
+                    "its scratch disk had {lack}, so a write may have been refused. Only its status could tell, and its \
+                     output is too long to wait for that. Make room, or give --scratch a larger disk"
+                )));
+                _ = self.abandoned.set(());
+            } else {
+                self.tell_of_wait(lack).await;
             }
-        };
-        _ = Box::pin(tokio::time::timeout(HOLD_MAX, ended)).await;
+        }
         !self.abandoned.initialized()
     }
 }

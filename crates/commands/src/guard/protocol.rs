@@ -96,16 +96,18 @@ pub struct Launch {
     pub kept: [Vec<Bytes>; 2],
     pub emitted: Vec<Bytes>,
     pub awaited: Awaited,
+    /// Whether those that have left its session must end by themselves too.
+    pub awaits_daemons: bool,
     /// Whether its `stdout` is read, and its `stderr`.
     pub read: [bool; 2],
 }
 
-/// Which of the processes that a command leaves must end by themselves, besides those that write a kept file.
+/// Which of the processes that a command leaves must end by themselves, besides those that hold an output which is read or
+/// write a kept file.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub enum Awaited {
-    /// Those of its session that could print to an output which is read.
     #[default]
-    Printers,
+    NoOthers,
     /// All of its session, since its files are used afterwards.
     Session,
     /// It is a service, so any of them may be the server.
@@ -184,6 +186,13 @@ pub enum CutOff {
     },
     /// One that is [`Awaited`].
     Job(String),
+    /// It has left the session of a command that keeps files.
+    Daemon(String),
+    /// Of `stdout` or `stderr`. It has no name if it isn't of the command's tree.
+    Holder {
+        program: Option<String>,
+        output: String,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]

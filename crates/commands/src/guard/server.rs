@@ -342,7 +342,7 @@ impl Server {
             .current_dir(path_from_bytes(&launch.folder));
         let input = launch.has_stdin.then(&mut next_end).transpose()?;
         let (output, errors) = (next_end()?, next_end()?);
-        let writing_jobs = WritingJobs::new(&launch, [output.identity(), errors.identity()]);
+        let writing_jobs = WritingJobs::new(&launch, [&output, &errors])?;
         let command = (command, StandardEnds { input, output, errors });
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });

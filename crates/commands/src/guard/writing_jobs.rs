@@ -1,7 +1,7 @@
 //! Gives a command's background jobs time to finish its outputs.
 //!
-//! Nothing tells what a process has yet to write. So each one in the command's session that could write an output is a
-//! job. One that has left it has declared itself a daemon, and is awaited only if it is seen writing a kept file.
+//! Nothing tells what a process has yet to write, so no timer says that an output is whole. One that is read is whole when
+//! its pipe has closed. Kept files are when no process is left, unless the command says that its daemons may be killed.
 //!
 //! Nothing is killed meanwhile: a daemon may be what feeds such a job, which would take its death for the input's end.
 
@@ -11,13 +11,14 @@ use crate::container::WORK_FOLDER;
 use crate::script::READER_NAME;
 use bytes::Bytes;
 use offshoot_filetree::Glob;
-use offshoot_os::supervise::Survivor;
+use offshoot_os::supervise::{PipeEnd, PipeWatch, Survivor};
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-/// How long daemons are watched for changes to the kept files.
+/// How long daemons that may be killed are watched for changes to the kept files. That can only fail a step.
 const DAEMON_WATCH: Duration = Duration::from_secs(1);
 /// The guard has one thread, which also keeps the lease.
 const FILES_WATCHED_MAX: usize = 10_000;
@@ -30,8 +31,9 @@ pub struct WritingJobs {
     kept: [Vec<Bytes>; 2],
     emitted: Vec<Bytes>,
     pub kind: Awaited,
-    /// The identities of the pipes that the program reads.
-    outputs: Vec<u64>,
+    awaits_daemons: bool,
+    /// Those that the program reads.
+    outputs: Vec<Output>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
     /// Since when only daemons have been left, and whether the files have been looked at.
@@ -39,43 +41,46 @@ pub struct WritingJobs {
     has_looked: bool,
 }
 
+struct Output {
+    name: &'static str,
+    identity: u64,
+    watch: PipeWatch,
+}
+
 impl WritingJobs {
-    pub fn new(launch: &Launch, outputs: [u64; 2]) -> Self {
-        Self {
+    pub fn new(launch: &Launch, ends: [&PipeEnd; 2]) -> io::Result<Self> {
+        let read = ["stdout", "stderr"].into_iter().zip(ends).zip(launch.read).filter(|(_, is_read)| *is_read);
+        let outputs =
+            read.map(|((name, end), _)| Ok(Output { name, identity: end.identity(), watch: PipeWatch::new(end)? }));
+        Ok(Self {
             work: path_from_bytes(&launch.folder),
             seen_at: launch.container.map(|_| WORK_FOLDER.into()),
             kept: launch.kept.clone(),
             emitted: launch.emitted.clone(),
             kind: launch.awaited,
-            outputs: outputs
-                .into_iter()
-                .zip(launch.read)
-                .filter_map(|(pipe, is_read)| is_read.then_some(pipe))
-                .collect(),
+            awaits_daemons: launch.awaits_daemons,
+            outputs: outputs.collect::<io::Result<_>>()?,
             ..Self::default()
-        }
+        })
     }
 
     /// Whether they may be waiting for the rest of the program.
     pub fn are_held_up(&self, survivors: &[Survivor]) -> bool {
-        survivors
-            .iter()
-            .filter(|it| it.is_in_session)
-            .flat_map(|it| &it.full_outputs)
-            .any(|it| self.outputs.contains(it))
+        survivors.iter().flat_map(|it| &it.full_outputs).any(|&pipe| self.outputs.iter().any(|it| it.identity == pipe))
     }
 
-    /// The outputs, and the pipes whose readers write to one of these.
-    fn pipes_to_outputs(&self, survivors: &[Survivor]) -> BTreeSet<u64> {
-        let (mut pipes, mut known) = (BTreeSet::from_iter(self.outputs.iter().copied()), 0);
-        while std::mem::replace(&mut known, pipes.len()) < pipes.len() {
-            for survivor in survivors {
-                if survivor.writes.iter().any(|pipe| pipes.contains(pipe)) {
-                    pipes.extend(&survivor.reads);
-                }
-            }
+    /// If an output is still open, who keeps it so: the first of the line of processes that leads to it.
+    fn holder(&self, survivors: &[Survivor]) -> Option<CutOff> {
+        let output = self.outputs.iter().find(|it| it.watch.has_writer())?;
+        let (mut pipes, mut seen, mut program) = (vec![output.identity], BTreeSet::new(), None);
+        loop {
+            let writes = |it: &&Survivor| it.writes.iter().any(|pipe| pipes.contains(pipe)) && seen.insert(it.pid);
+            let writers = Vec::from_iter(survivors.iter().filter(writes));
+            let Some(last) = writers.last() else {
+                return Some(CutOff::Holder { program, output: output.name.into() });
+            };
+            (program, pipes) = (Some(last.name.clone()), writers.iter().flat_map(|it| it.reads.clone()).collect());
         }
-        pipes
     }
 
     /// `None` if no job is awaited.
@@ -89,24 +94,24 @@ impl WritingJobs {
         let writer = survivors.iter().rev().find_map(|it| {
             Some(CutOff::Writer { file: self.awaited.get(&it.pid)?.display().to_string(), program: it.name.clone() })
         });
-        let pipes = self.pipes_to_outputs(survivors);
         let is_awaited = |job: &&Survivor| match self.kind {
-            Awaited::Printers | Awaited::Session if is_lone_sleep(job, survivors) => false,
-            // One that runs may be moving its descriptors while they are listed.
-            Awaited::Printers if job.is_running && has_grace_left && !pipes.is_empty() => job.is_in_session,
-            Awaited::Printers => job.is_in_session && job.writes.iter().any(|pipe| pipes.contains(pipe)),
-            Awaited::Session => job.is_in_session,
+            Awaited::NoOthers => false,
+            Awaited::Session => job.is_in_session && !is_lone_sleep(job, survivors),
             Awaited::All => true,
         };
-        let other = || jobs().rfind(is_awaited).map(|it| CutOff::Job(it.name.clone()));
-        let Some(job) = writer.or_else(other) else { return self.watch_daemons(survivors, has_grace_left) };
+        let job = || jobs().rfind(is_awaited).map(|it| CutOff::Job(it.name.clone()));
+        let daemon =
+            || jobs().find(|it| self.awaits_daemons && !it.is_in_session).map(|it| CutOff::Daemon(it.name.clone()));
+        let Some(job) = writer.or_else(job).or_else(|| self.holder(survivors)).or_else(daemon) else {
+            return self.watch_daemons(survivors, has_grace_left);
+        };
         Some(if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
     }
 
     /// A kept file that changes while only daemons are left is their work.
     fn watch_daemons(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
         let lists = || self.kept.iter().chain([&self.emitted]);
-        let others = || survivors.iter().filter(|it| !is_lone_sleep(it, survivors));
+        let others = || survivors.iter().filter(|it| !(it.is_in_session && is_lone_sleep(it, survivors)));
         let are_alone = others().count() > 0 && others().all(|it| !it.is_in_session && it.reads.is_empty());
         if self.has_looked || !are_alone || lists().all(Vec::is_empty) {
             return None;

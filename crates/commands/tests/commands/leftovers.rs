@@ -1,4 +1,4 @@
-//! What still works on a command's output when the command exits may finish. Daemons hold nothing up.
+//! What still works on a command's output when the command exits may finish, or fails it. No timer says that an output is whole.
 
 use crate::support::*;
 use offshoot_graph::{CommandOutcome::*, CommandSpec};
@@ -16,7 +16,7 @@ fn a_reader_of_the_commands_pipe_finishes_its_work() {
         "seq 1000 > >(sleep 0.8; wc -l)",
         "seq 1000 > >(sort | { sleep 0.8; gzip; } | gunzip | wc -l)",
         "exec > >(sleep 0.1; wc -l); sleep 300 >&2 & seq 1000",
-        "exec > >(wc -l); setsid sleep 300 & seq 1000",
+        "exec > >(wc -l); setsid sleep 300 >&2 & seq 1000",
         "mkfifo p; { sleep 0.8; wc -l; } < p & seq 1000 > p",
         "seq 1000 | { sleep 0.8; cat; } | wc -l & sleep 0.3",
     ] {
@@ -28,7 +28,11 @@ fn a_reader_of_the_commands_pipe_finishes_its_work() {
 #[test]
 fn a_reader_that_outlasts_the_grace_period_fails_the_command() {
     let bench = Bench::with_grace(Duration::from_secs(1));
-    assert!(bench.failure(script("seq 10 > >(exec sleep 300)"), vec![]).contains("`sleep` was still reading"));
+    assert!(bench.failure(script("seq 10 > >(exec sleep 300)"), vec![]).contains("`sleep` still held its `stdout`"));
+    for text in ["seq 10 > >(exec sleep 300)", "sleep 300 | sleep 300 & sleep 0.1"] {
+        let unread = CommandSpec { read: [false; 3], ..script(text) };
+        assert!(bench.failure(unread, vec![]).contains("was still reading"), "{text}");
+    }
     assert_eq!(bench.run(script("seq 10 > >(sleep 300); exit 3"), vec![]).0, Rejected(3));
 }
 
@@ -43,11 +47,12 @@ fn a_background_job_finishes_the_files_that_are_kept() {
         "{ echo 1; sleep 1; echo 2; } > o/a &",
         "{ echo 1; sleep 1; echo 2; } | cat > o/a &",
         "{ (echo 1; sleep 1) > o/a; sleep 0.5; echo 2 > o/b; } &",
-        "exec > >(cat > o/a); setsid sleep 300 & seq 2;",
+        "exec > >(cat > o/a); setsid sleep 300 >&2 & seq 2;",
         "setsid sleep 300 > log & seq 2 > o/a;",
         "for n in 1 2; do echo $n >> o/a; sleep 1; done &",
     ] {
-        let (outcome, record) = bench.run(keeping(&format!("{job} until [ -s o/a ]; do sleep 0.01; done")), vec![]);
+        let spec = keeping(&format!("{job} until [ -s o/a ]; do sleep 0.01; done"));
+        let (outcome, record) = bench.run(CommandSpec { daemons: job.contains("setsid"), ..spec }, vec![]);
         let data = record.outputs[2].iter().filter(|piece| matches!(piece, offshoot_graph::Piece::Data(_)));
         let content = Vec::from_iter(data.flat_map(|piece| piece.parts().1.to_vec()));
         assert_eq!((outcome, &content[..]), (Accepted(0), &b"1\n2\n"[..]), "{job}");
@@ -71,19 +76,59 @@ fn a_job_that_has_yet_to_write_after_the_grace_period_fails_the_command() {
 #[test]
 fn daemons_are_not_waited_for() {
     let bench = Bench::new();
-    for text in [
-        "sleep 300 &",
-        "sleep 300 <&0 &",
-        "while :; do :; done &",
-        "sleep 300 | sleep 300 &",
-        "tail -f /dev/null | cat &",
-    ] {
+    for text in ["sleep 300 &", "sleep 300 <&0 &", "while :; do :; done &", "tail -f /dev/null | cat &"] {
         let unread = CommandSpec { read: [false; 3], ..script(&format!("{text} sleep 0.1")) };
         assert_eq!(bench.run(unread, vec![]).0, Accepted(0), "{text}");
     }
-    for text in ["setsid sleep 300 &", "sleep 300 > log &"] {
+    for text in ["setsid sleep 300 > log &", "sleep 300 > log &"] {
         assert_eq!(bench.run(script(text), vec![]).0, Accepted(0), "{text}");
     }
+    let reporting = CommandSpec { reports: vec!["*.xml".into()], ..script(DAEMON) };
+    assert_eq!(bench.run(reporting, vec![]).0, Accepted(0));
+}
+
+/// It has left the session by the time that the script goes on.
+const DAEMON: &str = "setsid sh -c ': > up; exec sleep 300' > log & until [ -e up ]; do sleep 0.01; done";
+
+#[test]
+fn an_output_that_is_read_is_whole_only_when_its_pipe_has_closed() {
+    let late = format!("setsid sh -c \"{OUTLIVE_SHELL}; sleep 1.5; echo late\" &");
+    let (outcome, record) = Bench::new().run(script(&late), vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "late\n"));
+    let bench = Bench::with_grace(Duration::from_secs(1));
+    for text in ["setsid sleep 300 &", "sleep 300 &", "exec > >(wc -l); setsid sleep 300 &"] {
+        for timeout in [None, Some(Duration::from_secs(600))] {
+            let message = bench.failure(CommandSpec { daemons: true, timeout, ..script(text) }, vec![]);
+            assert!(message.contains("`sleep` still held its `stdout`"), "{text}: {message}");
+        }
+    }
+}
+
+#[test]
+fn an_output_may_be_held_where_no_list_of_descriptors_shows_it() {
+    let hide = "import os, socket; a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [1]); os.close(1)
+os.mkdir('up'); a.recv(1)";
+    let spec = script(&format!("python3 -c \"{hide}\" & until [ -e up ]; do sleep 0.01; done"));
+    assert!(Bench::with_grace(Duration::from_secs(1)).failure(spec, vec![]).contains("still held its `stdout`"));
+}
+
+#[test]
+fn a_daemon_fails_a_command_that_keeps_files_unless_that_allows_it() {
+    let bench = Bench::with_grace(Duration::from_secs(2));
+    let message = bench.failure(keeping(DAEMON), vec![]);
+    assert!(message.contains("its daemon `sleep`") && message.contains("`daemons: true`"), "{message}");
+    assert_eq!(bench.run(CommandSpec { daemons: true, ..keeping(DAEMON) }, vec![]).0, Accepted(0));
+    let writing = keeping(&format!("exec 3> o/a; {DAEMON}"));
+    assert!(bench.failure(CommandSpec { daemons: true, ..writing }, vec![]).contains("writes `o/a`"));
+}
+
+#[test]
+fn a_daemon_that_pauses_finishes_a_kept_file() {
+    let late = format!("echo 1 > o/a; setsid sh -c \"{OUTLIVE_SHELL}; sleep 1.5; echo 2 >> o/a\" > log &");
+    let (outcome, record) = Bench::new().run(keeping(&late), vec![]);
+    let data = record.outputs[2].iter().filter(|piece| matches!(piece, offshoot_graph::Piece::Data(_)));
+    let content = Vec::from_iter(data.flat_map(|piece| piece.parts().1.to_vec()));
+    assert_eq!((outcome, &content[..]), (Accepted(0), &b"1\n2\n"[..]));
 }
 
 const OUTLIVE_SHELL: &str = "while kill -0 $$ 2>&-; do sleep 0.01; done; sleep 0.6";
@@ -118,7 +163,7 @@ threading.Thread(target=work).start(); ctypes.CDLL(None).pthread_exit(None)";
 
 #[test]
 fn the_sleep_of_a_killed_job_is_not_waited_for() {
-    let text = "{ sh -c ': > up; exec sleep 300'; echo beat; } & until [ -e up ]; do sleep 0.01; done; kill $!";
+    let text = "{ sh -c ': > up; exec sleep 300'; echo beat; } >&2 & until [ -e up ]; do sleep 0.01; done; kill $!";
     for spec in [script(text), keeping(text)] {
         assert_eq!(Bench::new().run(spec, vec![]).0, Accepted(0));
     }

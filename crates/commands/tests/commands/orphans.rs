@@ -12,7 +12,7 @@ const FAMILY: &str = r#"
     echo "$PPID" > "$NOTES/guard"; echo "$PWD" > "$NOTES/folder"; echo $$ > "$NOTES/leader"
     sleep 300 >&2 & echo $! > "$NOTES/job"
     (sleep 300 >&2 & echo $! > "$NOTES/orphan")
-    (setsid env -i sh -c 'echo $$ > "$0/daemon"; exec sleep 300' "$NOTES" &)
+    (setsid env -i sh -c 'echo $$ > "$0/daemon"; exec sleep 300' "$NOTES" >&2 &)
     until [ -s "$NOTES/daemon" ]; do sleep 0.01; done
 "#;
 const THEN_WAIT: &str = r#"until [ -e "$NOTES/go" ]; do sleep 0.01; done"#;

@@ -142,7 +142,7 @@ fn a_script_is_strict_and_has_no_pipe_for_a_missing_input() {
     for script in [
         "yes | tee >(head -1 > /dev/null) | tail -1 > /dev/null",
         "cat <(sh -c 'kill $$')",
-        "echo > >(cat > /dev/null; exec setsid sleep 600)",
+        "echo > >(cat > /dev/null; exec setsid sleep 600 >&2)",
         "test -p /dev/stdin",
     ] {
         let bench =

@@ -139,12 +139,10 @@ fn an_input_goes_whole_to_the_first_step_that_reads_any_of_it() {
 }
 
 #[test]
-fn a_failure_whose_log_ends_with_a_refused_write_is_the_disks() {
-    let (bench, complain) = (Bench::new(), "echo 'fallocate: No space left on device' >&2");
-    for check in [None, Some(vec![0])] {
-        let outcome = bench.run(CommandSpec { check, ..sh(&format!("{complain}; exit 1")) }, vec![]).0;
-        assert!(matches!(outcome, OverLimit(_)), "{outcome:?}");
-    }
-    assert_eq!(bench.run(sh(complain), vec![]).0, Accepted(0));
-    assert_eq!(bench.run(sh(&format!("{complain}; seq 1000 >&2; exit 1")), vec![]).0, Rejected(1));
+fn the_words_of_a_log_decide_nothing() {
+    let (bench, script) = (Bench::new(), sh("echo 'fallocate: No space left on device' >&2; exit 1"));
+    assert_eq!(bench.run(CommandSpec { check: None, ..script.clone() }, vec![]).0, Accepted(1));
+    let later_steps = vec![sh("exit 3").argv];
+    assert_eq!(bench.run(CommandSpec { check: None, later_steps, ..script.clone() }, vec![]).0, Accepted(3));
+    assert_eq!(bench.run(script, vec![]).0, Rejected(1));
 }

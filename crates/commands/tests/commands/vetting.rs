@@ -38,13 +38,3 @@ fn the_kill_with_which_timeout_ends_itself_is_a_status() {
         assert_eq!(bench.run(exec(&["timeout", "300", "sh", "-c", &script]), vec![]).0, Killed, "{victim}");
     }
 }
-
-#[test]
-fn what_a_passed_step_has_printed_does_not_blame_the_disk() {
-    let outcome = |first_status| {
-        let first = sh(&format!("echo 'No space left on device' >&2; exit {first_status}"));
-        Bench::new().run(CommandSpec { later_steps: vec![sh("exit 3").argv], check: None, ..first }, vec![]).0
-    };
-    assert_eq!(outcome(0), Accepted(3));
-    assert!(matches!(outcome(1), OverLimit(_)));
-}

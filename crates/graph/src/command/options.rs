@@ -216,4 +216,6 @@ options! {
         "Like `cache_folders`, for those such as `node_modules` that hold nothing made from its sources. They stay when an input has gone."
     Restart restart: Flag, keyed: false, not_with(Once, "may run twice"),
         "`true` has a `live` command [start again](live.md) by itself if it is lost. Its output follows what was saved."
+    Daemons daemons: Switch, keyed: true,
+        "`true` lets the [daemons](commands.md#how-a-command-ends) that it leaves be killed, although it keeps files."
 }

@@ -44,7 +44,7 @@ pub use renames::{Change, RenameWatch};
 pub use rest::Rest;
 pub use starting::Starting;
 pub use system::line::{EngineLine, GuardLine};
-pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWriter};
+pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWatch, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
 pub use tether::run_tethered;
@@ -94,7 +94,6 @@ pub struct Survivor {
     pub name: String,
     /// Rather than asleep.
     pub is_running: bool,
-    pub cpu_time: std::time::Duration,
     /// The pipes that it reads as its `stdin` or by name, apart from the engine's. Each is a [`PipeEnd::identity`].
     pub reads: Vec<u64>,
     pub has_unread_input: bool,

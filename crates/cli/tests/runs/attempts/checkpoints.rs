@@ -105,13 +105,13 @@ fn the_next_attempt_finds_exactly_the_files_of_the_call() {
     let folder = Folder::new();
     ["ckpt/spent", "ckpt/old/part", "other"].iter().for_each(|it| folder.write(&format!("in/{it}"), "x"));
     let script = r#"if [ $(tally start) != 1 ]; then find . -mindepth 1 | sort -V | xargs; exit; fi
-        rm -r ckpt/* other; touch $(seq -f ckpt/%g 12) ckpt/x.tmp unmatched; cat "$OFFSHOOT_CHECKPOINT"
+        rm -r ckpt/* other; touch $(seq -f ckpt/%g 12) ckpt/x.tmp unmatched; [ "$(cat "$OFFSHOOT_CHECKPOINT")" = taken ]
         rm ckpt/1; touch ckpt/13; exit 1"#;
     let body = format!(
         r#"sh('''{script}''', files: read_files("in/**"), checkpoint_files: ["ckpt/*", "!**/*.tmp"], retries: 1) | stdout()"#
     );
     let found = String::from_iter((1..=12).map(|n| format!(" ./ckpt/{n}")));
-    assert_eq!(folder.start_body(&body, "").succeeds().text(), format!("taken\n./ckpt{found} ./other\n"));
+    assert_eq!(folder.start_body(&body, "").succeeds().text(), format!("./ckpt{found} ./other\n"));
 }
 
 #[test]
@@ -119,10 +119,8 @@ fn a_call_with_no_match_saves_nothing_and_says_so() {
     let script = r#"echo start; cat "$OFFSHOOT_CHECKPOINT"; [ $(tally start) != 1 ]"#;
     let body = format!(r#"sh('''{script}''', checkpoint_files: ["ckpt/**"], retries: 1) | stdout()"#);
     let ended = Folder::new().start_body(&body, "").succeeds();
-    assert_eq!(
-        ended.assert_says("number 1 isn't saved").text(),
-        "start\nnot taken: no file matches `checkpoint_files`\n"
-    );
+    assert!(ended.stderr.contains("number 1 isn't saved"), "{}", ended.stderr);
+    assert_eq!(ended.text(), "start\nnot taken: no file matches `checkpoint_files`\n");
 }
 
 #[test]

@@ -141,7 +141,7 @@ fn try_on_disk<'f>(folder: &'f Folder, call: &str) -> Run<'f> {
 
 #[test]
 #[ignore = "needs root"]
-fn a_full_scratch_disk_is_blamed_when_a_worker_or_a_service_names_it() {
+fn a_full_scratch_disk_is_blamed_for_a_worker_or_a_service_only_if_it_lacked_its_reserve() {
     isolated(|namespace, folder| {
         namespace.mount_small_disk(folder, "disk", 32);
         let fill = "LC_ALL=C fallocate -l 60M big";
@@ -152,10 +152,11 @@ fn a_full_scratch_disk_is_blamed_when_a_worker_or_a_service_names_it() {
             ),
             format!("sh(''':''', services: (db: (run: '''{fill}''', ready: '''false''')))"),
         ] {
-            for size in [32, 1024 + 32] {
-                namespace.resize_disk(folder, "disk", size);
-                try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
-            }
+            namespace.resize_disk(folder, "disk", 32);
+            try_on_disk(folder, &call).ends("over_limit").assert_says("scratch disk");
+            namespace.resize_disk(folder, "disk", 1024 + 32);
+            let words_alone = call.replace(fill, "env printf 'No space left on device%d' x");
+            assert_eq!(try_on_disk(folder, &words_alone).succeeds().text(), "false");
         }
         let own_failure = r#""1" | bytes() | sh('''read line; exit 1''', worker: true)"#;
         assert_eq!(try_on_disk(folder, own_failure).succeeds().text(), "false");

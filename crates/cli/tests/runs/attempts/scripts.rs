@@ -98,7 +98,7 @@ fn a_failed_substitution_counts_after_exec_whatever_status_follows() {
 #[test]
 fn an_idle_reader_that_outlasts_its_grace_fails_the_command() {
     let body = "sh('''seq 10 > >(all=$(cat); echo half; sleep 300)''') | stdout()";
-    Folder::new().start_body(body, "--grace 1s").ends("failed").assert_says("was still reading");
+    Folder::new().start_body(body, "--grace 1s").ends("failed").assert_says("`sleep` still held its `stdout`");
 }
 
 #[test]

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use tokio::io::{Interest, unix::AsyncFd};
 
+const SMALLEST_PIPE_BYTES: usize = 16 << 10;
+
 /// An end that can be sent to the guard.
 pub struct PipeEnd(pub(in crate::supervise) OwnedFd);
 
@@ -51,6 +53,21 @@ impl PipeEnd {
     /// Whether a write to this end would wait.
     pub fn is_full(&self) -> bool {
         poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0)
+    }
+}
+
+/// Tells whether a pipe still has a writer, without being one. Only Linux can.
+pub struct PipeWatch(Option<OwnedFd>);
+
+impl PipeWatch {
+    pub fn new(end: &PipeEnd) -> io::Result<Self> {
+        cfg!(target_os = "linux").then(|| reopen(&end.0, OFlags::RDONLY)).transpose().map(Self)
+    }
+
+    pub fn has_writer(&self) -> bool {
+        self.0.as_ref().is_some_and(|reader| {
+            poll(&mut [PollFd::new(reader, PollFlags::empty())], Some(&Timespec::default())) != Ok(1)
+        })
     }
 }
 
@@ -128,6 +145,13 @@ impl PipeReader {
         self.0.queued_bytes()
     }
 
+    /// Whether a write would wait. Only Linux tells a reader, so elsewhere that is assumed of a pipe that holds much.
+    pub fn is_full(&self) -> bool {
+        let queued = self.queued_bytes();
+        let writer = (cfg!(target_os = "linux") && queued > 0).then(|| reopen(self.0.pipe.get_ref(), OFlags::WRONLY));
+        writer.and_then(Result::ok).map_or(queued >= SMALLEST_PIPE_BYTES, |writer| PipeEnd(writer).is_full())
+    }
+
     /// Takes what is there now, up to `bytes_max`, and allocates only that much.
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
@@ -167,6 +191,12 @@ pub(in crate::supervise) fn make_named(path: &Path) -> io::Result<()> {
 
 fn open(path: &Path, access: OFlags) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::empty())?)
+}
+
+/// Another end of the same pipe.
+fn reopen(end: &OwnedFd, access: OFlags) -> io::Result<OwnedFd> {
+    let path = format!("/proc/self/fd/{}", end.as_raw_fd());
+    Ok(rustix::fs::open(path, access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 /// Keeps an eighth of the descriptors for the engine's files and links. The system always gives the lowest free number.

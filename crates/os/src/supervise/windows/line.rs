@@ -102,7 +102,7 @@ impl EngineLine {
         }
         self.inbox.extend(self.requests.read(usize::MAX)?);
         // SAFETY: the engine made each of these handles in this process, for this message alone.
-        let end = |handle: u32| PipeEnd { file: unsafe { File::from_raw_handle(handle as usize as _) }, reader: None };
+        let end = |handle: u32| PipeEnd { file: unsafe { File::from_raw_handle(handle as usize as _) } };
         let frames = std::iter::from_fn(|| frame::take(&mut self.inbox));
         Ok(frames
             .map(|frame| Message { bytes: frame.payload, ends: frame.handles.into_iter().map(end).collect() })

@@ -15,8 +15,6 @@ const WRITE_BYTES_MAX: usize = 64 << 10;
 
 pub struct PipeEnd {
     pub(super) file: File,
-    /// Only the reading end can tell how full a pipe is.
-    pub(super) reader: Option<File>,
 }
 
 pub struct PipeWriter(pub(super) File);
@@ -28,7 +26,7 @@ pub enum NamedPipe {}
 
 impl PipeEnd {
     pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self { file: self.file.try_clone()?, reader: self.reader.as_ref().map(File::try_clone).transpose()? })
+        Ok(Self { file: self.file.try_clone()? })
     }
 
     /// No survivor is listed here, so none is compared.
@@ -40,9 +38,17 @@ impl PipeEnd {
     pub fn queued_bytes(&self) -> usize {
         0
     }
+}
 
-    pub fn is_full(&self) -> bool {
-        self.reader.as_ref().is_some_and(|reader| peek(reader).is_ok_and(|bytes| bytes >= PIPE_BYTES))
+pub struct PipeWatch;
+
+impl PipeWatch {
+    pub fn new(_end: &PipeEnd) -> io::Result<Self> {
+        Ok(Self)
+    }
+
+    pub fn has_writer(&self) -> bool {
+        false
     }
 }
 
@@ -55,7 +61,7 @@ impl From<PipeEnd> for std::process::Stdio {
 impl PipeWriter {
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = pipe()?;
-        Ok((Self::from_file(writer)?, PipeEnd { file: reader, reader: None }))
+        Ok((Self::from_file(writer)?, PipeEnd { file: reader }))
     }
 
     pub(super) fn from_file(file: File) -> io::Result<Self> {
@@ -65,7 +71,7 @@ impl PipeWriter {
     }
 
     pub fn duplicate(&self) -> io::Result<PipeEnd> {
-        Ok(PipeEnd { file: self.0.try_clone()?, reader: None })
+        Ok(PipeEnd { file: self.0.try_clone()? })
     }
 
     pub async fn write(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
@@ -94,7 +100,7 @@ impl PipeWriter {
 impl PipeReader {
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = pipe()?;
-        let end = PipeEnd { file: writer, reader: Some(reader.try_clone()?) };
+        let end = PipeEnd { file: writer };
         Ok((Self(reader), end))
     }
 
@@ -115,6 +121,10 @@ impl PipeReader {
 
     pub fn queued_bytes(&self) -> usize {
         peek(&self.0).unwrap_or(0)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes() >= PIPE_BYTES
     }
 
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
