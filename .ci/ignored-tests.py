@@ -8,7 +8,7 @@ import subprocess
 QUIET = {
     # Hundreds of engines, or many syncs. The tree's pools don't fill if their root is starved.
     "tree_uses_80_engines": 8,
-    "limits::memory::a_storm": 8,
+    "limits::memory::a_storm": 10,
     "limits::items::saved_items": 2,
     # These plant their own load on eight cores, and test the margin of a short lease under it.
     "a_busy_tree_8_levels_deep": 4,

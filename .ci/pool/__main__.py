@@ -24,7 +24,7 @@ def options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("prefixes", nargs="*", default=[""], metavar="PREFIX", help="only jobs whose names start so")
     parser.add_argument("--list", action="store_true", help="print the jobs' names, and run nothing")
-    parser.add_argument("--slots-min", type=int, default=CORES * 3 // 4, help="tests at once on a busy machine")
+    parser.add_argument("--slots-min", type=int, default=CORES, help="tests at once on a busy machine")
     parser.add_argument("--slots-max", type=int, default=CORES * 2, help="tests at once while a core is free")
     return parser.parse_args()
 

@@ -24,6 +24,7 @@ class Observer:
         self._secret_lines = secret.split()
         self.binary = binary
         self.history = history
+        self.work_seen_at = 0.0
         # The start of the most that `status` has called acknowledged in each staging file, where stamps can be read.
         self.staged: dict[str, bytes] = {}
         # Held while the state folder is asked about or tampered with.
@@ -64,6 +65,8 @@ class Observer:
         # These two tell of no work, and would pass for a sign of it.
         events = [event for event in events if event.get("event") not in ("root_started", "engine_time")]
         self.history.roots[-1].events += events
+        if events:
+            self.work_seen_at = time.time()
         for event in events:
             if event.get("event") == "output_acknowledged":
                 path, seen = event["path"].removeprefix(self.url), time.time()

@@ -209,7 +209,7 @@ class Session:
         feed(self._process.stdin, self.plan.workload)
 
     def _is_hanging(self) -> bool:
-        changes = [os.path.getmtime(path) for path in (EVENTS, "trace") if os.path.exists(path)]
+        changes = [self.observer.work_seen_at, os.path.getmtime("trace") if os.path.exists("trace") else 0]
         moved = max([self.root.started, *changes, *(fault.until for fault in self.history.faults)])
         return time.time() > min(moved + SILENCE_SECONDS_MAX, self.root.started + ROOT_SECONDS_MAX)
 

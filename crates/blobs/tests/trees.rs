@@ -208,8 +208,9 @@ fn describe(top: &Path, as_read_only: bool) -> BTreeMap<PathBuf, String> {
 
 #[test]
 fn a_checkout_is_a_copy_of_its_source() {
-    for seed in 0..std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap()) {
-        println!("seed {seed}");
+    const THREADS: u64 = 5;
+    let seeds = std::env::var("SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let check = |seed: u64| {
         let (mut world, dice) =
             (World { is_bucket: seed % 4 > 1, ..World::new(seed % 2 == 1) }, &mut Rng::with_seed(seed));
         for round in 0..12 {
@@ -218,6 +219,15 @@ fn a_checkout_is_a_copy_of_its_source() {
             world.run("", u64::MAX, |work| (0..dice.u8(..6)).for_each(|_| _ = world.change(work, dice)));
             (0..dice.u8(..4)).for_each(|_| _ = world.change(&world.path("host"), dice));
         }
+    };
+    // A panic's message has its thread's name.
+    for first in (0..seeds).step_by(THREADS as usize) {
+        std::thread::scope(|scope| {
+            for seed in first..seeds.min(first + THREADS) {
+                let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+                thread.spawn_scoped(scope, move || check(seed)).unwrap();
+            }
+        });
     }
 }
 

@@ -25,11 +25,13 @@ mod scenario;
 mod script;
 mod storage;
 mod story;
+mod threads;
 mod world;
 
 pub use check::{Check, Failure};
 pub use scenario::{Hazard, Options, Plant, Timing, Weather};
 pub use story::{Conditions, Story};
+pub use threads::over_seeds;
 pub use world::Scene;
 
 use dice::Dice;

@@ -1,7 +1,7 @@
 //! The core keeps its promises on a few thousand seeds, and each checker catches a bug that is planted for it.
 
 use offshoot_sim::generate::Generated;
-use offshoot_sim::{Check, Hazard, Options, Plant, Tally, simulate};
+use offshoot_sim::{Check, Hazard, Options, Plant, Tally, over_seeds, simulate};
 use std::cell::RefCell;
 use std::ops::Range;
 
@@ -9,8 +9,6 @@ const SEEDS: u64 = 2000;
 const MANGLED_SEEDS: u64 = 200;
 /// A planted bug must show within this many seeds.
 const PLANTED_SEEDS: u64 = 1000;
-/// For one test's seeds. Several such tests run at once.
-const THREADS: u64 = 4;
 
 /// Names the seed, and the options of `offshoot-sim` that replay it, if it fails or the core panics.
 struct Running<'a>(u64, &'a str);
@@ -31,14 +29,10 @@ fn assert_all_pass(seeds: Range<u64>, options: &Options, replay: &str) -> Tally 
         assert_eq!(verdict.failure, None);
         verdict.tally
     };
-    let share = |thread| Vec::from_iter(seeds.clone().filter(|seed| seed % THREADS == thread).flat_map(pass));
     let mut sum = Tally::new();
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter((0..THREADS).map(|thread| scope.spawn(move || share(thread))));
-        for (event, count) in threads.into_iter().flat_map(|thread| thread.join().unwrap()) {
-            *sum.entry(event).or_default() += count;
-        }
-    });
+    for (event, count) in over_seeds(seeds, pass).into_iter().flatten() {
+        *sum.entry(event).or_default() += count;
+    }
     sum
 }
 

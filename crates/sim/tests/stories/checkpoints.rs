@@ -1,7 +1,7 @@
 //! A command carries on from its checkpoint only while all that it rests on stands.
 
 use crate::story;
-use offshoot_sim::{Options, Tally, simulate};
+use offshoot_sim::{Options, Tally, over_seeds, simulate};
 
 #[test]
 fn what_it_reads_is_settled_however_quickly_that_was_made() {
@@ -19,14 +19,14 @@ fn what_it_reads_is_settled_however_quickly_that_was_made() {
 
 #[test]
 fn every_promise_holds_when_commands_carry_on_from_checkpoints() {
-    let mut tally = Tally::new();
-    for seed in 0..300 {
+    let tallies = over_seeds(0..300, |seed| {
         let mut options = Options { dormancy: seed % 4 == 0, gives_notice: true, ..Options::default() };
         (options.recipe.checkpoint_percent, options.recipe.has_followers) = (70, seed % 2 == 1);
         options.recipe.cached_percent = if seed % 6 == 2 { 50 } else { 0 };
         let verdict = simulate(seed, &options, None);
         assert_eq!(verdict.failure, None, "seed {seed}");
-        tally.extend(verdict.tally);
-    }
+        verdict.tally
+    });
+    let tally = Tally::from_iter(tallies.into_iter().flatten());
     assert!(tally.contains_key("checkpoints used") && tally.contains_key("checkpoints outdated"));
 }

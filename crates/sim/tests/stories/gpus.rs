@@ -2,7 +2,7 @@
 
 use crate::story;
 use offshoot_sim::generate::{Recipe, generate};
-use offshoot_sim::{Options, Scene, simulate};
+use offshoot_sim::{Options, Scene, over_seeds, simulate};
 
 #[test]
 fn an_item_gets_no_gpu_before_its_files_come() {
@@ -79,11 +79,11 @@ fn two_equally_busy_pools_come_to_share_four_gpus_evenly() {
 
 #[test]
 fn every_promise_holds_when_each_hand_off_has_a_gpu() {
-    for seed in 0..300 {
+    over_seeds(0..300, |seed| {
         let mut program = generate(seed, &Recipe { input_bytes_max: 256, ..Recipe::default() });
         program.text =
             program.text.replace(" engine(", " engine(gpus: 1, ").replace(" pool(", " pool(gpus: 1, idle: 1s, ");
         let options = Options { program: Some(program), gives_notice: true, ..Options::default() };
         assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
-    }
+    });
 }

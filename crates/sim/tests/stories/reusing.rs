@@ -2,7 +2,7 @@
 //! some runs, and the oracle refuses a `smoke` from before that.
 
 use offshoot_sim::generate::Generated;
-use offshoot_sim::{Options, simulate};
+use offshoot_sim::{Options, over_seeds, simulate};
 
 const DEPLOY: &str = r#"["deploy", "prelude=40", "differs_from=30"], stdin: bytes("x")"#;
 const SMOKE: &str = r#"["smoke", "prelude=4", "differs_from=0", "follows=deploy"]"#;
@@ -14,7 +14,7 @@ fn check(options: &Options, seeds: u64, about: &str) -> u64 {
         assert_eq!(verdict.failure, None, "--seed {seed} {about}");
         verdict.tally.get("followers reused").copied().unwrap_or(0)
     };
-    (0..seeds).map(reused).sum()
+    over_seeds(0..seeds, reused).into_iter().sum()
 }
 
 /// The steps give `deployed` and `smoke`.
