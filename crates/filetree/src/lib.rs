@@ -24,10 +24,10 @@ pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, find as find_holes, locate, write_sparse};
 pub use own::{is_own, is_own_name, mark_own, mark_service_data};
 pub use pax::{OneLineAttributes, refuse_pax_sparse, take_attribute};
-pub use reader::{Body, Entry, Seen, Sighting, TreeReader};
+pub use reader::{Body, Entry, Seen, Sighting, TreeReader, way_between};
 pub use remove::remove_tree;
 pub use unpacked::path_hash;
-pub use walk::{Found, KEY_BYTES_MAX, Walk};
+pub use walk::{Found, KEY_BYTES_MAX, LinkGuard, Walk, leads_nowhere};
 pub use writer::{TreeWriter, hard_link, lost_first_name};
 
 use std::io;

@@ -29,11 +29,17 @@ pub struct OneLineAttributes<R> {
     /// That of the next body, where an earlier block has given it.
     size: Option<u64>,
     is_in_map: bool,
+    is_known: Option<fn(&[u8]) -> bool>,
 }
 
 impl<R: Read> OneLineAttributes<R> {
     pub fn new(reader: R) -> Self {
-        Self { reader, head: Cursor::default(), unchanged_bytes: 0, size: None, is_in_map: false }
+        Self { reader, head: Cursor::default(), unchanged_bytes: 0, size: None, is_in_map: false, is_known: None }
+    }
+
+    /// It then fails at an entry's attribute with any other key, and at one that is damaged.
+    pub fn refusing_all_but(self, is_known: fn(&[u8]) -> bool) -> Self {
+        Self { is_known: Some(is_known), ..self }
     }
 
     /// Nothing has been read ahead of an archive's closing block.
@@ -83,7 +89,18 @@ impl<R: Read> OneLineAttributes<R> {
         let content = self.read_up_to(padded(size))?;
         let (mut entries, mut kept, mut has_line_end) = (Vec::new(), Vec::new(), false);
         let mut rest = content.get(..size as usize).unwrap_or_default();
-        while let (before, Some((key, value))) = (rest, take_attribute(&mut rest)) {
+        while let before @ [_, ..] = rest {
+            let (key, value) = match (take_attribute(&mut rest), self.is_known) {
+                (None, None) => break,
+                (None, Some(_)) => return Err(io::Error::other("an entry's pax attributes are damaged")),
+                (Some((key, _)), Some(is_known)) if !is_known(key) => {
+                    return Err(io::Error::other(format!(
+                        "the pax attribute `{:.100}` can't be kept. Pack without ACLs and extended attributes",
+                        key.escape_ascii().to_string()
+                    )));
+                }
+                (Some(attribute), _) => attribute,
+            };
             let is_one_line = !key.contains(&b'\n') && !value.contains(&b'\n');
             has_line_end |= !is_one_line;
             if key == b"size" {

@@ -85,11 +85,7 @@ impl TreeReader {
             target.strip_prefix(folder).ok().or_else(|| target.strip_prefix(folder.canonicalize().ok()?).ok())
         });
         let Some(inside) = inside else { return Ok(path_bytes(&target).to_vec()) };
-        let link = path_from_bytes(path);
-        let from = link.parent().unwrap_or(&link);
-        let shared = from.iter().zip(inside).take_while(|(own, other)| own == other).count();
-        let way = PathBuf::from_iter(from.iter().skip(shared).map(|_| "..".as_ref()).chain(inside.iter().skip(shared)));
-        Ok(if way.as_os_str().is_empty() { b".".to_vec() } else { path_bytes(&way).to_vec() })
+        Ok(path_bytes(&way_between(&path_from_bytes(path), inside)).to_vec())
     }
 
     /// Parts the walk from the reader, so that other threads can [look](Sighting::look) at the matches. Each must then be
@@ -141,6 +137,9 @@ impl TreeReader {
             }
             // Nothing says that this link's `data` is wanted, so one that can't be read fails only if it is.
             FileKind::Symlink if self.form == FileForm::Readable && self.walk.follows_links() => {
+                if !self.walk.may_read_through(&on_disk)? {
+                    return Ok(None);
+                }
                 let found = fs::canonicalize(&on_disk).and_then(|path| fs::metadata(&path).map(|file| (path, file)));
                 found
                     .ok()
@@ -165,6 +164,14 @@ impl TreeReader {
         };
         Ok(self.names.insert(names))
     }
+}
+
+/// The relative target by which a link leads to a place in the same tree.
+pub fn way_between(link: &Path, place: &Path) -> PathBuf {
+    let from = link.parent().unwrap_or(link);
+    let shared = from.iter().zip(place).take_while(|(own, other)| own == other).count();
+    let way = PathBuf::from_iter(from.iter().skip(shared).map(|_| "..".as_ref()).chain(place.iter().skip(shared)));
+    if way.as_os_str().is_empty() { ".".into() } else { way }
 }
 
 impl Iterator for TreeReader {

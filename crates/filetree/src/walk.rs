@@ -12,7 +12,7 @@ use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::BinaryHeap;
 use std::fs::{self, FileType, Metadata};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -48,6 +48,14 @@ type Key = Box<[u8]>;
 /// It is asked about a folder's path, and its place on the disk.
 pub type WasEmpty = Arc<dyn Fn(&[u8], &Path) -> bool + Send + Sync>;
 
+/// Is asked before a walk follows a link, by its place in a canonical folder. False means that the link leads to nothing of
+/// that kind, and an error ends the walk.
+pub trait LinkGuard: Send + Sync {
+    fn may_enter(&self, link: &Path) -> io::Result<bool>;
+
+    fn may_read(&self, link: &Path) -> io::Result<bool>;
+}
+
 /// Yields each match, and ends after the first error.
 pub struct Walk {
     glob: Glob,
@@ -57,7 +65,7 @@ pub struct Walk {
     share: Option<Share>,
     open: Vec<Folder>,
     was_empty: Option<WasEmpty>,
-    may_look_in: fn(&Path) -> bool,
+    guard: Option<Arc<dyn LinkGuard>>,
 }
 
 struct Folder {
@@ -113,7 +121,7 @@ impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
         let share = glob.confined.then(Share::default);
-        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None, may_look_in: |_| true }
+        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None, guard: None }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
@@ -126,9 +134,8 @@ impl Walk {
         Self { was_empty: Some(was_empty), ..self }
     }
 
-    /// It fails at a link to any other folder, and so tells nothing of what is there.
-    pub fn looking_only_in(self, may_look_in: fn(&Path) -> bool) -> Self {
-        Self { may_look_in, ..self }
+    pub fn guarded_by(self, guard: Arc<dyn LinkGuard>) -> Self {
+        Self { guard: Some(guard), ..self }
     }
 
     /// Of the names that it holds, and could list again.
@@ -152,6 +159,21 @@ impl Walk {
             || self.root.canonicalize().is_ok_and(|root| canonical.starts_with(root))
     }
 
+    fn may_enter(&self, link: &Path) -> io::Result<bool> {
+        self.guard.as_ref().map_or(Ok(true), |guard| guard.may_enter(link))
+    }
+
+    /// The guard's objection is an error only for a link whose file the glob could give.
+    pub(crate) fn may_read_through(&self, link: &Path) -> io::Result<bool> {
+        self.guard.as_ref().map_or(Ok(true), |guard| guard.may_read(link)).or_else(|objection| {
+            let mut named = link.parent().unwrap_or(link).to_owned();
+            for part in link.read_link()?.components() {
+                if part == Component::ParentDir { _ = named.pop() } else { named.push(part) }
+            }
+            if self.may_link_to(&named) { Err(objection) } else { Ok(false) }
+        })
+    }
+
     pub(crate) fn follows_links(&self) -> bool {
         !self.glob.confined
     }
@@ -169,7 +191,11 @@ impl Walk {
 
     /// One with the same glob and start, which gives nothing.
     pub(crate) fn ended(&self) -> Self {
-        Self { open: Vec::new(), ..Self::new(self.glob.clone(), self.root.clone(), self.after.clone()) }
+        Self {
+            open: Vec::new(),
+            guard: self.guard.clone(),
+            ..Self::new(self.glob.clone(), self.root.clone(), self.after.clone())
+        }
     }
 
     pub(crate) fn next_place(&mut self) -> Option<io::Result<Place>> {
@@ -212,15 +238,14 @@ impl Walk {
     fn enter(&self, outer: &Folder, name: &[u8]) -> io::Result<Option<Folder>> {
         let (path, mut on_disk) = ([&outer.prefix, name, b"/"].concat(), outer.on_disk.join(path_from_bytes(name)));
         let (is_link, mut is_forbidden) = (!self.glob.confined && on_disk.is_symlink(), outer.is_forbidden);
-        if is_link {
-            on_disk = fs::canonicalize(&on_disk).map_err(|error| about(&path, error))?;
-            is_forbidden = !self.may_link_to(&on_disk);
-        }
         let advance = if is_link { Glob::advance_through_link } else { Glob::advance };
         let (inside, is_named) = (advance(&self.glob, &outer.position, name), self.glob.names(&outer.position, name));
-        if is_link && inside.is_some() && !(self.may_look_in)(&on_disk) {
-            let why = "it is a link to a folder that this run may not use";
-            return Err(about(&path, io::Error::new(io::ErrorKind::PermissionDenied, why)));
+        if is_link {
+            if inside.is_none() || !self.may_enter(&on_disk).map_err(|error| about(&path, error))? {
+                return Ok(None);
+            }
+            on_disk = fs::canonicalize(&on_disk).map_err(|error| about(&path, error))?;
+            is_forbidden = !self.may_link_to(&on_disk);
         }
         Ok(inside.map(|position| Folder { is_forbidden, ..Folder::new(path, on_disk, position, is_named) }))
     }
@@ -229,10 +254,7 @@ impl Walk {
     fn has_match_in(&self, outer: &Folder, name: &[u8]) -> bool {
         let Ok(inner) = self.enter(outer, name) else { return true };
         let walk = Self::new(self.glob.clone(), self.root.clone(), Vec::new());
-        Self { open: Vec::from_iter(inner), may_look_in: self.may_look_in, ..walk }
-            .with_memory_bytes(0)
-            .next()
-            .is_some()
+        Self { open: Vec::from_iter(inner), guard: self.guard.clone(), ..walk }.with_memory_bytes(0).next().is_some()
     }
 
     fn list(&self, folder: &mut Folder, on_disk: &Path, listed_to: &[u8], room: usize) -> io::Result<()> {
@@ -307,7 +329,8 @@ impl Walk {
         }
         let is_linked_folder = || kind.is_symlink() && on_disk().is_dir();
         // One that can't be followed is entered, which reports it by its own name.
-        let may_be_entered = || on_disk().metadata().map_or_else(|error| !leads_nowhere(&error), |it| it.is_dir());
+        let may_be_folder = || on_disk().metadata().map_or_else(|error| !leads_nowhere(&error), |it| it.is_dir());
+        let may_be_entered = || self.may_enter(&on_disk()).map_or(true, |may| may && may_be_folder());
         let is_match =
             || self.glob.advance_as(position, name, is_linked_folder).is_some_and(|it| self.glob.takes_file(&it));
         // A link and a path under it can't both be given, so it is a match itself only if it has none.
@@ -343,7 +366,7 @@ impl Walk {
     }
 }
 
-fn leads_nowhere(error: &io::Error) -> bool {
+pub fn leads_nowhere(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidFilename, NotADirectory, NotFound};
     matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) || offshoot_os::is_link_loop(error)
 }

@@ -3,10 +3,10 @@
 
 use crate::splitting::{self, Part};
 use bytes::Bytes;
-use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse};
+use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse, take_attribute};
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
-use offshoot_storage::{BackedUpOutputs, Content};
+use offshoot_storage::{BackedUpOutputs, Content, Remark};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
@@ -26,8 +26,33 @@ const SYNCS_MAX: usize = 256;
 /// The comments of an entry that is an output by itself, and of one that `append` has made without `replace: true`.
 pub(crate) const OUTPUT_COMMENT: &[u8] = b"offshoot: output";
 pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
-/// That of an uploaded link which leads nowhere for the submitter.
-const DANGLING_COMMENT: &[u8] = b"offshoot: dangling";
+/// Those that say what an upload's entry was for its submitter.
+const REMARKS: [(Remark, &[u8]); 3] = [
+    (Remark::Dangling, b"offshoot: dangling"),
+    (Remark::LinkToFile, b"offshoot: link to a file"),
+    (Remark::Graft, b"offshoot: graft"),
+];
+/// The pax attributes that are applied, and then those that mean nothing in a run's folder.
+const KNOWN_ATTRIBUTES: [&str; 17] = [
+    "path",
+    "linkpath",
+    "size",
+    "mtime",
+    "comment",
+    "atime",
+    "ctime",
+    "uid",
+    "gid",
+    "uname",
+    "gname",
+    "charset",
+    "hdrcharset",
+    "LIBARCHIVE.creationtime",
+    "SCHILY.dev",
+    "SCHILY.ino",
+    "SCHILY.nlink",
+];
+const GLOBAL_HEADER_BYTES_MAX: u64 = 1 << 20;
 /// That of a folder in a tree which holds nothing but the way to other outputs.
 pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
 
@@ -37,9 +62,13 @@ type Comments = HashMap<PathBuf, &'static [u8]>;
 /// The files of an archive, by their names in it.
 #[derive(Default)]
 pub struct Packing {
-    files: BTreeMap<PathBuf, PathBuf>,
-    /// The folders above what was given. They go without their other content, for their modes and times.
-    parents: BTreeMap<PathBuf, PathBuf>,
+    pub(crate) files: BTreeMap<PathBuf, PathBuf>,
+    /// The real working directory, if it is an upload.
+    pub(crate) here: Option<PathBuf>,
+    /// The links and folders on the way to what was given. A folder goes without its other content, for its mode and time.
+    pub(crate) ways: BTreeMap<PathBuf, PathBuf>,
+    /// The real paths of the [grafts](crate::given), by their names.
+    pub(crate) grafts: BTreeMap<PathBuf, PathBuf>,
     /// The name and the real path of each thing that was given.
     pub(crate) given: Vec<(PathBuf, PathBuf)>,
     /// They come in place of `files`.
@@ -58,65 +87,20 @@ impl Packing {
         self.files.is_empty() && self.backed_up.as_ref().is_none_or(|outputs| outputs.items.is_empty())
     }
 
-    /// Adds a file or a folder under the path that is given or, if that leaves the working directory, its last name.
-    /// Offshoot's own folders are left out.
-    pub fn add_given(&mut self, path: &Path) -> io::Result<()> {
-        let source = path.canonicalize().map_err(about(path))?;
-        let parts = path.components().filter(|part| *part != Component::CurDir);
-        let name: PathBuf = match parts.clone().all(|part| matches!(part, Component::Normal(_))) {
-            true => parts.collect(),
-            false => path.file_name().or(source.file_name()).unwrap_or_default().into(),
-        };
-        for parent in name.ancestors().skip(1).filter(|parent| !parent.as_os_str().is_empty()) {
-            self.parents.insert(parent.into(), parent.canonicalize().map_err(about(parent))?);
-        }
-        self.given.push((name.clone(), source.clone()));
-        self.add(&source, name, &|path| !offshoot_filetree::is_own(path))
-    }
-
-    /// A link to a folder, which won't lead there once all is unpacked. An absolute one that leaves the working
-    /// directory is taken to name a place on the service's machine.
-    pub fn stranded_link(&self, working_directory: &Path) -> Option<&Path> {
-        let is_stranded = |name: &Path, source: &Path| {
-            let (target, real) = (source.read_link().ok()?, source.canonicalize().ok().filter(|real| real.is_dir())?);
-            if target.is_absolute() {
-                return Some(real.starts_with(working_directory));
-            }
-            Some(self.source_at(&name.with_file_name(target)).and_then(|it| it.canonicalize().ok()) != Some(real))
-        };
-        self.files.iter().find(|(name, source)| is_stranded(name, source) == Some(true)).map(|(name, _)| &**name)
-    }
-
-    /// What a path in the archive stands for.
-    fn source_at(&self, path: &Path) -> Option<PathBuf> {
-        let (mut name, mut parts) = (PathBuf::new(), path.components());
-        while let Some(part) = parts.next() {
-            match part {
-                Component::Normal(part) => name.push(part),
-                Component::ParentDir if !name.pop() => return None,
-                _ => {}
-            }
-            if let Some(link) = self.files.get(&name).filter(|source| source.is_symlink()) {
-                return Some(link.join(parts.as_path()));
-            }
-        }
-        // A folder above what was given has the same path here.
-        let is_above = || self.files.range(name.clone()..).next().is_some_and(|(below, _)| below.starts_with(&name));
-        self.files.get(&name).cloned().or_else(|| is_above().then(|| Path::new(".").join(&name)))
-    }
-
     /// Adds a file, or a folder with all in it that `is_wanted`. Links are not followed.
     pub(crate) fn add(&mut self, source: &Path, name: PathBuf, is_wanted: &dyn Fn(&Path) -> bool) -> io::Result<()> {
         let file = source.symlink_metadata().map_err(about(source))?;
+        if file.is_symlink()
+            && self.grafts.get(&name).is_some_and(|real| source.canonicalize().is_ok_and(|it| it == *real))
+        {
+            // What it leads to goes in its place.
+            return Ok(());
+        }
         if !(file.is_file() || file.is_dir() || file.is_symlink()) {
             return Err(about(source)(io::Error::other("it is a socket, a pipe or a device")));
         }
         match self.files.insert(name.clone(), source.into()) {
-            Some(other) if other != source => {
-                let (name, other) = (name.display(), other.display());
-                return Err(about(source)(io::Error::other(format!("`{other}` would be `{name}` too"))));
-            }
-            Some(_) => return Ok(()),
+            Some(other) => return check_one_source(&name, source, &other),
             None => self.bytes += if file.is_file() { file.len() } else { 0 },
         }
         for entry in file.is_dir().then(|| source.read_dir()).transpose().map_err(about(source))?.into_iter().flatten()
@@ -161,21 +145,20 @@ impl Packing {
     }
 
     fn append_to(mut self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
-        for (name, source) in std::mem::take(&mut self.parents) {
+        for (name, source) in std::mem::take(&mut self.ways) {
             self.files.entry(name).or_insert(source);
         }
         let (mut first_names, comments) = (HashMap::new(), self.comments());
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
-            append_comment(archive, comments.get(name))?;
-            let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let file = source.symlink_metadata().map_err(about(source))?;
+            let remark = self.remark_on(name, source, &file);
+            let remark = REMARKS.iter().find(|(it, _)| Some(*it) == remark).map(|(_, comment)| comment);
+            append_comment(archive, comments.get(name).or(remark))?;
+            let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
-                let target = source.read_link().map_err(about(source))?;
-                if !self.given.is_empty() && dangles(source) {
-                    archive.append_pax_extensions([("comment", DANGLING_COMMENT)])?;
-                }
+                let target = self.target_of(name, source).map_err(about(source))?;
                 append_link(archive, header_of(&file), tar::EntryType::Symlink, name, &target)
             } else if first != name {
                 append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
@@ -189,6 +172,17 @@ impl Packing {
             }
         }
         self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, &comments, self.lists_top))
+    }
+
+    fn remark_on(&self, name: &Path, source: &Path, file: &fs::Metadata) -> Option<Remark> {
+        self.here.as_ref()?;
+        if !file.is_symlink() {
+            return self.grafts.contains_key(name).then_some(Remark::Graft);
+        }
+        match source.metadata() {
+            Ok(found) => (!found.is_dir()).then_some(Remark::LinkToFile),
+            Err(error) => offshoot_filetree::leads_nowhere(&error).then_some(Remark::Dangling),
+        }
     }
 
     fn comments(&self) -> Comments {
@@ -217,6 +211,11 @@ impl Packing {
         }
         comments
     }
+}
+
+pub(crate) fn check_one_source(name: &Path, source: &Path, other: &Path) -> io::Result<()> {
+    let clash = || about(source)(io::Error::other(format!("`{}` would be `{}` too", other.display(), name.display())));
+    if source == other { Ok(()) } else { Err(clash()) }
 }
 
 struct Witnessed<W> {
@@ -400,13 +399,16 @@ impl<I: Iterator<Item = io::Result<Bytes>>> Read for Joined<I> {
     }
 }
 
-/// Returns once all is on disk. Nothing is written outside the folder, or through a link that leaves it. Gives the
-/// names of the links that dangled where they were packed.
-pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Path) -> io::Result<Vec<PathBuf>> {
+/// Returns once all is on disk. Nothing is written outside the folder, or through a link that leaves it. Gives what
+/// the submitter has remarked on entries.
+pub(crate) fn unpack(
+    parts: impl Iterator<Item = io::Result<Bytes>>,
+    folder: &Path,
+) -> io::Result<Vec<(Remark, PathBuf)>> {
     fs::create_dir_all(folder)?;
     let (folder, disk) = (&folder.canonicalize()?, offshoot_os::DiskWatch::begin(folder));
     // Only the descriptor that has written a file is sure to hear that a write has failed.
-    let (mut unsynced, mut count, mut dangling) = (Vec::<fs::File>::new(), 0, Vec::new());
+    let (mut unsynced, mut count, mut remarks) = (Vec::<fs::File>::new(), 0, Vec::new());
     let sync = |files: &mut Vec<fs::File>| files.drain(..).try_for_each(|file| file.sync_all());
     let has_more = read(parts, |archive| {
         // Only the service's user can enter a run's folder, so a setuid file gives nobody a new right.
@@ -415,15 +417,16 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         for entry in archive.entries()? {
             let mut entry = entry?;
             let name = entry.path()?.into_owned();
+            if entry.header().entry_type().is_pax_global_extensions() {
+                check_only_comments(entry)?;
+                continue;
+            }
             check_entry(&mut entry, &name).map_err(about(&name))?;
-            match entry {
-                entry if entry.header().entry_type().is_dir() => folders.push(entry),
-                mut entry => {
-                    if entry.header().entry_type().is_symlink() && comment_of(&mut entry)? == DANGLING_COMMENT {
-                        dangling.push(plain(&name));
-                    }
-                    unsynced.extend(unpack_entry(entry, folder)?);
-                }
+            let comment = comment_of(&mut entry)?;
+            remarks.extend(REMARKS.iter().find(|(_, it)| *it == comment).map(|(remark, _)| (*remark, plain(&name))));
+            match entry.header().entry_type().is_dir() {
+                true => folders.push(entry),
+                false => unsynced.extend(unpack_entry(entry, folder)?),
             }
             count += 1;
             if unsynced.len() > SYNCS_MAX {
@@ -441,24 +444,35 @@ pub(crate) fn unpack(parts: impl Iterator<Item = io::Result<Bytes>>, folder: &Pa
         Some(disk) => disk.sync()?,
         None => sync(&mut unsynced).and_then(|()| sync_folders(folder))?,
     }
-    Ok(dangling)
+    Ok(remarks)
 }
 
 /// Fails for what wouldn't arrive as it was packed.
 fn check_entry(entry: &mut tar::Entry<impl Read>, name: &Path) -> io::Result<()> {
-    use tar::EntryType::{Continuous, Directory, GNUSparse, Link, Regular, Symlink, XGlobalHeader};
+    use tar::EntryType::{Continuous, Directory, GNUSparse, Link, Regular, Symlink};
     if name.components().any(|part| part == Component::ParentDir) {
         return Err(io::Error::other("a name in an upload can't have `..`"));
     }
     match entry.header().entry_type() {
-        Regular | Continuous | GNUSparse => refuse_pax_sparse(entry),
-        Directory | Link | Symlink | XGlobalHeader => Ok(()),
-        _ => Err(io::Error::other("it isn't a file, a folder or a link")),
+        Regular | Continuous | GNUSparse | Directory | Link | Symlink => refuse_pax_sparse(entry),
+        kind => Err(io::Error::other(format!(
+            "its type is `{}`, and an upload has only plain files, folders and links, with nothing incremental",
+            kind.as_byte().escape_ascii()
+        ))),
     }
 }
 
-fn dangles(link: &Path) -> bool {
-    link.metadata().is_err_and(|error| matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
+/// Any other attribute of a global header would go for every entry after it.
+fn check_only_comments(entry: tar::Entry<impl Read>) -> io::Result<()> {
+    let mut content = Vec::new();
+    entry.take(GLOBAL_HEADER_BYTES_MAX).read_to_end(&mut content)?;
+    let mut rest = &content[..];
+    while !rest.is_empty() {
+        if take_attribute(&mut rest).is_none_or(|(key, _)| key != b"comment") {
+            return Err(io::Error::other("a global pax header may hold only a comment"));
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn plain(name: &Path) -> PathBuf {
@@ -476,9 +490,10 @@ fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<O
         return entry.unpack_in(folder).map(|_| None);
     }
     make_within(folder, path.parent().unwrap_or(folder)).map_err(about(&name))?;
+    let time = pax_time_of(&mut entry).map_err(about(&name))?.or(time_of(entry.header()));
     let unpacked = entry.unpack(&path)?;
     // The library avoids the time 0. Some file systems have no times to set.
-    _ = time_of(entry.header()).map(|time| offshoot_os::set_modified(&path, time));
+    _ = time.map(|time| offshoot_os::set_modified(&path, time));
     Ok(if let tar::Unpacked::File(file) = unpacked { Some(file) } else { None })
 }
 
@@ -490,6 +505,16 @@ fn make_within(top: &Path, folder: &Path) -> io::Result<()> {
     if existing == folder { Ok(()) } else { fs::create_dir_all(folder) }
 }
 
+/// It is in seconds, and may have a sign and a fraction.
+fn pax_time_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<FileTime>> {
+    let attributes = entry.pax_extensions()?.into_iter().flatten().flatten();
+    let Some(time) = attributes.filter(|it| it.key_bytes() == b"mtime").last() else { return Ok(None) };
+    let text = String::from_utf8_lossy(time.value_bytes());
+    let (seconds, fraction) = text.split_once('.').unwrap_or((&text, ""));
+    let nanoseconds = format!("{seconds}{fraction:0<9.9}").parse();
+    nanoseconds.map(Some).map_err(|_| io::Error::other(format!("its time, `{text:.40}`, is out of range")))
+}
+
 pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
     header.mtime().ok()?.cast_signed().checked_mul(1_000_000_000)
 }
@@ -499,8 +524,10 @@ pub(crate) fn read<I: Iterator<Item = io::Result<Bytes>>>(
     parts: I,
     take: impl FnOnce(&mut tar::Archive<OneLineAttributes<Joined<I>>>) -> io::Result<()>,
 ) -> io::Result<bool> {
-    let mut archive =
-        tar::Archive::new(OneLineAttributes::new(Joined { parts, current: Bytes::new(), may_end: false }));
+    let is_known =
+        |key: &[u8]| key.starts_with(b"GNU.sparse.") || KNOWN_ATTRIBUTES.iter().any(|it| it.as_bytes() == key);
+    let joined = Joined { parts, current: Bytes::new(), may_end: false };
+    let mut archive = tar::Archive::new(OneLineAttributes::new(joined).refusing_all_but(is_known));
     take(&mut archive).map_err(|error| {
         // The library's own message leaves out the cause.
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());

@@ -27,7 +27,7 @@ impl Contents {
             for entry in archive.entries()? {
                 let mut entry = entry?;
                 let content = match entry.header().entry_type() {
-                    tar::EntryType::Directory => None,
+                    tar::EntryType::Directory | tar::EntryType::XGlobalHeader => None,
                     tar::EntryType::Symlink => {
                         entry.link_name_bytes().map(|target| (Kind::Link, blake3::hash(&target)))
                     }

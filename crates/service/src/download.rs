@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 const STAGING_PREFIX: &str = ".download-offshoot-";
 const LOCK: &str = "lock";
 /// As on Linux.
-pub(crate) const LINKS_MAX: usize = 40;
+const LINKS_MAX: usize = 40;
 const ACCESS_BITS: u32 = 0o777;
 const EXECUTE_BITS: u32 = 0o111;
 const OWNER_BITS: u32 = 0o700;
@@ -48,15 +48,12 @@ impl Tree {
 }
 
 impl Delivery {
-    /// `inputs` are the names of the files that the run has read. Of a link, it has read the target only if
-    /// that was `uploaded` by the link's name.
-    pub fn new(folder: &Path, inputs: &[PathBuf], uploaded: &[PathBuf]) -> Self {
-        let uploaded = HashSet::<PathBuf>::from_iter(uploaded.iter().map(|name| folder.join(name)));
-        let claim = |path: PathBuf| {
-            let real = if uploaded.contains(&path) { path.canonicalize() } else { in_real_folder(&path) };
-            Some((real.ok()?, path))
+    /// `inputs` are the real names of the files that the run has read. Here a link may stand for one.
+    pub fn new(folder: &Path, inputs: &[PathBuf]) -> Self {
+        let places = |path: PathBuf| {
+            [path.canonicalize(), in_real_folder(&path)].into_iter().flatten().map(move |real| (real, path.clone()))
         };
-        let claims = inputs.iter().filter_map(|name| claim(folder.join(name))).collect();
+        let claims = inputs.iter().flat_map(|name| places(folder.join(name))).collect();
         Self { folder: folder.into(), links: HashSet::new(), unsynced: BTreeSet::new(), swept: HashSet::new(), claims }
     }
 

@@ -15,7 +15,7 @@ mod download;
 mod engines;
 mod error;
 mod folder;
-mod given_links;
+mod given;
 mod http;
 mod isolation;
 mod metrics;

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 pub enum Outputs {
     Packed(PackedOutputs),
     /// With the count of those that aren't in the run's own folder.
-    Loose(Packing, usize),
+    Loose(Box<Packing>, usize),
 }
 
 impl Outputs {
@@ -27,7 +27,9 @@ impl Outputs {
     pub fn find(run: &Run, has_run: bool, folder: &RunFolder) -> Result<Self> {
         match PackedOutputs::find(run)? {
             Some(packed) => Ok(Self::Packed(packed)),
-            None => finished_outputs(run, has_run, &folder.work()).map(|(it, elsewhere)| Self::Loose(it, elsewhere)),
+            None => {
+                finished_outputs(run, has_run, &folder.work()).map(|(it, elsewhere)| Self::Loose(it.into(), elsewhere))
+            }
         }
     }
 

@@ -11,6 +11,7 @@ mod commit;
 mod confidential;
 pub mod confinement;
 mod copying;
+mod enclosure;
 mod encoding;
 mod error;
 mod folder;
@@ -41,6 +42,7 @@ mod watches;
 
 pub use builtins::register;
 pub use copying::copy_to_store;
+pub use enclosure::Remark;
 pub use error::Error;
 pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn, remove_pieces};

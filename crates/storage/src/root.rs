@@ -1,6 +1,7 @@
 //! What the sources and sinks of the root engine share.
 
 use crate::claims::Claims;
+use crate::enclosure::Enclosure;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::Folder;
 use crate::footprint::Footprint;
@@ -45,6 +46,7 @@ pub struct Root {
     pub lost_base: OnceLock<LostBase>,
     /// Its canonical path, if it holds what was uploaded for the run.
     pub uploaded: OnceLock<PathBuf>,
+    pub enclosure: OnceLock<Arc<Enclosure>>,
     pub checked_uploads: crate::uploaded::Checked,
     /// If it is the run's own, and the state is in object storage.
     pub backup: Mutex<Option<Backup>>,
@@ -101,6 +103,7 @@ impl Root {
             base,
             lost_base: OnceLock::new(),
             uploaded: OnceLock::new(),
+            enclosure: OnceLock::new(),
             checked_uploads: crate::uploaded::Checked::new(&folder.path),
             backup: Mutex::default(),
             events_copy: OnceLock::new(),
@@ -141,13 +144,13 @@ impl Root {
 
     /// The same for a source, which would otherwise pass for missing if the working directory is.
     pub fn locate_for_reading(&self, given: &[u8]) -> Result<PathBuf> {
-        let path = self.check_base(given, false).map(|()| self.locate(given))?;
-        crate::uploaded::check_links(self, &path).map(|()| path)
+        self.check_base(given, false).map(|()| self.locate(given))
     }
 
     fn check_base(&self, given: &[u8], writes: bool) -> Result<()> {
         crate::confinement::check_path(&self.locate(given))?;
         crate::own_folder::shared_paths::check_shared(&path_from_bytes(given), &self.base)?;
+        Enclosure::check(self, &path_from_bytes(given))?;
         match self.lost_base.get().filter(|lost| !(writes && lost.may_write) && path_from_bytes(given).is_relative()) {
             Some(LostBase { why, .. }) => Err(offshoot_treatment::Fault::Trouble(format!(
                 "can't use `{}`: {why}",

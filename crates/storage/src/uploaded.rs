@@ -6,18 +6,14 @@ use crate::error::{Context, Result};
 use crate::prefix::{BLOCK_BYTES, Prefix, checksum};
 use crate::root::Root;
 use crate::sources::changed;
-use crate::sources::missing::is_absent;
 use crate::table::Table;
 use offshoot_os::{file_identity, path_bytes, read_at};
-use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::fs::{File, Metadata};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 
 const CHECKS_AT_ONCE_MAX: usize = 16;
-/// The extension of the list of [such links](has_always_dangled), which is beside the upload's folder.
-const DANGLING: &str = "dangling";
 
 /// The files whose content this root has checked, by their inodes and times.
 pub struct Checked {
@@ -34,17 +30,8 @@ impl Checked {
 
 /// Its name in the upload, if it is from there.
 pub fn name_of<'a>(root: &Root, path: &'a Path, metadata: &Metadata) -> Option<&'a Path> {
-    name_in_folder(root, path).filter(|_| file_identity(metadata).modified_ns < root.created_ns)
-}
-
-/// The same for a link. The submitter's clock may be ahead, but unlike a new link, an uploaded one has a time in whole seconds.
-fn name_of_link<'a>(root: &Root, path: &'a Path, link: &Metadata) -> Option<&'a Path> {
-    let is_whole = file_identity(link).modified_ns % 1_000_000_000 == 0;
-    if is_whole { name_in_folder(root, path) } else { name_of(root, path, link) }
-}
-
-fn name_in_folder<'a>(root: &Root, path: &'a Path) -> Option<&'a Path> {
-    path.strip_prefix(root.uploaded.get()?).or(path.strip_prefix(root.base())).ok()
+    let name = path.strip_prefix(root.uploaded.get()?).or(path.strip_prefix(root.base())).ok();
+    name.filter(|_| file_identity(metadata).modified_ns < root.created_ns)
 }
 
 /// Fails unless an uploaded file holds what it did when the run first opened it. Gives its checksum.
@@ -64,47 +51,6 @@ pub fn check_content(root: &Root, path: &Path, metadata: &Metadata) -> Result<u6
     }
     checked.files.lock().insert(version, content);
     Ok(content)
-}
-
-/// What is missing behind an uploaded link may be there for the submitter, so no `try` or `optional` may pass it over.
-pub fn check_links(root: &Root, path: &Path) -> Result<()> {
-    for part in path.ancestors().take_while(|part| root.uploaded.get().is_some() && is_absent(part)) {
-        let part = part.components().as_path();
-        let link = part.symlink_metadata().ok().filter(|it| it.is_symlink() && !root.footprint.has_written(part));
-        if let Some(name) =
-            link.and_then(|link| name_of_link(root, part, &link)).filter(|_| !has_always_dangled(root, part))
-        {
-            return Err(Fault::Trouble(format!(
-                "the uploaded link `{}` leads nowhere at the service. Make it relative and --upload what it leads to \
-                 too, or leave it out",
-                name.display()
-            )));
-        }
-    }
-    Ok(())
-}
-
-/// Whether an uploaded link led nowhere for the submitter either.
-fn has_always_dangled(root: &Root, link: &Path) -> bool {
-    let look = || {
-        let folder = root.uploaded.get()?;
-        let name = link.parent()?.canonicalize().ok()?.strip_prefix(folder).ok()?.join(link.file_name()?);
-        let listed = std::fs::read(folder.with_extension(DANGLING)).ok()?;
-        Some(listed.split(|&byte| byte == 0).any(|listed| listed == path_bytes(&name)))
-    };
-    look() == Some(true)
-}
-
-impl crate::Store {
-    /// Names the links in an upload's `folder` that lead nowhere for its submitter.
-    pub fn note_dangling_links(folder: &Path, names: &[PathBuf]) -> io::Result<()> {
-        let list = Vec::from_iter(names.iter().map(|name| path_bytes(name))).join(&0);
-        if list.is_empty() {
-            return Ok(());
-        }
-        let mut file = File::create(folder.with_extension(DANGLING))?;
-        file.write_all(&list).and_then(|()| file.sync_data())
-    }
 }
 
 /// Names the checksum of the uploaded file that an output has replaced.

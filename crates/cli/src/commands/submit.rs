@@ -95,7 +95,6 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     }
     let submission = args.program.as_deref().map(|program| submission(program, &args, treatments)).transpose()?;
     let packing = Packing::of_given(&args.upload).map_err(|error| Error::invalid(format!("cannot upload {error}")))?;
-    submission.iter().try_for_each(|submission| check_links(submission, &packing))?;
     let made = args.download.iter().try_for_each(std::fs::create_dir_all);
     made.map_err(|error| Error::invalid(format!("cannot make the folder for --download: {error}")))?;
     args.service.with_client(async |client| {
@@ -137,7 +136,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
-            wait(&client, &id, printed, args.download.as_deref(), &args.upload).await?;
+            wait(&client, &id, printed, args.download.as_deref()).await?;
             if is_submitted { client.check_stdout(&id).await.map_err(Error::failed) } else { Ok(()) }
         } else {
             crate::print(id + "\n")
@@ -145,20 +144,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     })
 }
 
-/// A glob would find nothing behind a link that dangles. Without `links_to`, it may not read there in any case.
-fn check_links(submission: &Submission, packing: &Packing) -> Result {
-    let follows_links = submission.files.values().any(|text| text.contains("links_to"));
-    let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
-    let Some(link) = follows_links.then(|| packing.stranded_link(&here)).flatten() else { return Ok(()) };
-    Err(Error::invalid(format!(
-        "the link `{}` would lead nowhere at the service, so `links_to` would miss its files. Make it relative and \
-         --upload its folder too, or leave it out",
-        link.display()
-    )))
-}
-
 /// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
-async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>, uploaded: &[PathBuf]) -> Result {
+async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>) -> Result {
     say!("following run {id}");
     let mut stdout = Printing::new(RunFile::Stdout, printed[0], Patient(io::stdout()));
     let mut stderr = Printing::new(RunFile::Stderr, printed[1], Patient(io::stderr()));
@@ -166,7 +153,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&
     let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
     let Run { status, message, .. } = client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
     let downloaded = match download {
-        Some(folder) => client.download(id, folder, uploaded).await,
+        Some(folder) => client.download(id, folder).await,
         None => Ok(0),
     };
     match &downloaded {

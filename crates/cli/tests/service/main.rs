@@ -39,6 +39,8 @@ mod support;
 mod teams;
 mod transfer;
 mod two_roots;
+#[cfg(target_os = "linux")]
+mod uploads;
 mod webhook;
 
 use object_storage::in_own_process;

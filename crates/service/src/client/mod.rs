@@ -131,9 +131,9 @@ impl Client {
     }
 
     /// Fetches the finished outputs that are in the run's own folder, and says how many others there are.
-    pub async fn download(&self, id: &str, folder: &Path, uploaded: &[PathBuf]) -> Result<u64> {
+    pub async fn download(&self, id: &str, folder: &Path) -> Result<u64> {
         let inputs = self.inputs(id).await?;
-        let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder, &inputs, uploaded), 0, 0);
+        let (mut delivery, mut furthest, mut vain_tries) = (Delivery::new(folder, &inputs), 0, 0);
         loop {
             let request = || self.request_with(Method::GET, &["runs", id, "outputs"], Some("top=true"));
             let mut response = self.send(request, OUTAGE_MAX).await?;

@@ -132,8 +132,8 @@ impl Uploads {
         let fresh = folder.with_extension("new");
         _ = offshoot_filetree::remove_tree(&fresh);
         let unpack = || -> io::Result<()> {
-            let dangling = archive::unpack(self.joined(&index, &bodies)?, &fresh)?;
-            offshoot_storage::Store::note_dangling_links(folder, &dangling).and_then(|()| fs::rename(&fresh, folder))
+            let remarks = archive::unpack(self.joined(&index, &bodies)?, &fresh)?;
+            offshoot_storage::Store::note_remarks(folder, &remarks).and_then(|()| fs::rename(&fresh, folder))
         };
         unpack().map_err(|error| {
             _ = offshoot_filetree::remove_tree(&fresh);

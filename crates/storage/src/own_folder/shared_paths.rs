@@ -36,6 +36,11 @@ fn objection_to_links(path: &Path, base: &Path, shared: &[PathBuf]) -> Option<St
     Some(format!("`{}` goes through a link. {why}", path.display()))
 }
 
+/// `path` has no link in it.
+pub fn is_shared(path: &Path) -> bool {
+    SHARED.get().into_iter().flatten().any(|folder| path.starts_with(destination(folder)))
+}
+
 pub fn check_shared(path: &Path, base: &Path) -> Result<()> {
     SHARED
         .get()

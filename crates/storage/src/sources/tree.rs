@@ -7,6 +7,7 @@ use super::identities::{Matches, changed, listing_changed};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
 use crate::claims::{Claims, Globs};
+use crate::enclosure::{Enclosure, Guard};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use crate::footprint::{self, Paths};
@@ -37,6 +38,7 @@ pub struct LocalGlob {
     base: PathBuf,
     /// The one path that it names, if it has no wildcard.
     only: Option<PathBuf>,
+    guard: Arc<Guard>,
 }
 
 impl LocalGlob {
@@ -56,7 +58,8 @@ impl LocalGlob {
         let glob = pattern.to_glob()?.with_links_to(links_to.collect::<Result<_>>()?);
         glob.check_readings_in(&base).or_else(crate::error::fail)?;
         let only = pattern.is_literal().then(|| root.locate(args[0].as_bytes()));
-        Ok(Self { pattern, glob, given_base: given, base, only })
+        let guard = Arc::new(Guard(Enclosure::of(root)?.cloned()));
+        Ok(Self { pattern, glob, given_base: given, base, only, guard })
     }
 
     /// Whether the path that it names, or else its base, is missing.
@@ -85,7 +88,7 @@ impl LocalGlob {
     }
 
     pub fn walk(&self, after: Option<&[u8]>) -> Walk {
-        self.glob.walk(&self.base, after).looking_only_in(|folder| crate::confinement::check_path(folder).is_ok())
+        self.glob.walk(&self.base, after).guarded_by(self.guard.clone())
     }
 }
 

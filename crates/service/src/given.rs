@@ -1,0 +1,104 @@
+//! What `--upload` sends: a closed tree, with the paths that it had.
+//!
+//! What is in the working directory goes at its real place, with the links that lead to it. What lies outside is a *graft*,
+//! which goes in the place of the link that leads out to it, or else under its last name.
+
+use crate::archive::{Packing, about, check_one_source};
+use offshoot_storage::confinement::destination;
+use std::io;
+use std::path::{Component, Path, PathBuf};
+
+/// How far a path has led.
+#[derive(Clone)]
+struct Reached {
+    real: PathBuf,
+    /// In the upload, if it has one yet.
+    name: Option<PathBuf>,
+}
+
+impl Packing {
+    /// Offshoot's own folders are left out.
+    pub fn of_given(paths: &[PathBuf]) -> io::Result<Self> {
+        let mut packing = Self::default();
+        if paths.is_empty() {
+            return Ok(packing);
+        }
+        let here = packing.here.insert(Path::new(".").canonicalize()?).clone();
+        for path in paths {
+            // This also rules out a circle of links.
+            path.canonicalize().map_err(about(path))?;
+            let start = Reached { real: here.clone(), name: Some(PathBuf::new()) };
+            let Reached { real, name } = packing.follow(&here, start, path).map_err(about(path))?;
+            let name = name.unwrap_or_else(|| {
+                let name = PathBuf::from(path.file_name().or(real.file_name()).unwrap_or_default());
+                packing.grafts.insert(name.clone(), real.clone());
+                name
+            });
+            packing.given.push((name, real));
+        }
+        for (name, real) in packing.given.clone() {
+            packing.add(&real, name, &|path| !offshoot_filetree::is_own(path))?;
+        }
+        for (name, way) in &packing.ways {
+            packing.files.get(name).map_or(Ok(()), |other| check_one_source(name, way, other))?;
+        }
+        packing.check_grafts_mislead_no_link(&here).map(|()| packing)
+    }
+
+    /// Notes the folders and the links on the way.
+    fn follow(&mut self, here: &Path, mut at: Reached, path: &Path) -> io::Result<Reached> {
+        for part in path.components() {
+            let next = at.real.join(part);
+            let name = at.name.as_ref().filter(|_| matches!(part, Component::Normal(_))).map(|name| name.join(part));
+            let real = match part {
+                Component::CurDir => continue,
+                Component::Prefix(_) => next.clone(),
+                _ => next.canonicalize()?,
+            };
+            let inside = real.strip_prefix(here).ok().map(Path::to_owned);
+            match name.clone().filter(|_| next.is_symlink()) {
+                Some(link) if inside.is_some() => {
+                    self.ways.insert(link, next.clone());
+                    self.follow(here, at, &next.read_link()?)?;
+                }
+                Some(link) => _ = self.grafts.insert(link, real.clone()),
+                None => {}
+            }
+            at = Reached { real, name: inside.or(name) };
+            self.ways.extend(at.name.clone().map(|name| (name, at.real.clone())));
+        }
+        Ok(at)
+    }
+
+    /// A graft that has the name of something else here would take the links to that.
+    fn check_grafts_mislead_no_link(&self, here: &Path) -> io::Result<()> {
+        for (name, real) in &self.grafts {
+            let Some(other) = here.join(name).canonicalize().ok().filter(|other| other != real) else { continue };
+            let links = self.files.iter().filter(|(link, source)| !link.starts_with(name) && source.is_symlink());
+            if let Some((link, _)) = { links }.find(|(_, source)| destination(source).starts_with(&other)) {
+                let (name, link) = (name.display(), link.display());
+                let why = format!("it would arrive as `{name}`, and the link `{link}` means another of that name");
+                return Err(about(real)(io::Error::other(why)));
+            }
+        }
+        Ok(())
+    }
+
+    /// An absolute target becomes relative if it is in the working directory, or in a graft.
+    pub(crate) fn target_of(&self, link: &Path, source: &Path) -> io::Result<PathBuf> {
+        let target = source.read_link()?;
+        let Some(here) = self.here.as_ref().filter(|_| target.is_absolute()) else { return Ok(target) };
+        let top = PathBuf::new();
+        let (own, others): (Vec<_>, Vec<_>) = self.grafts.iter().partition(|(name, _)| link.starts_with(name));
+        let trees = Vec::from_iter(own.into_iter().rev().chain([(&top, here)]).chain(others));
+        // The links that it passes within a tree stay on its way.
+        let mut starts = Vec::from_iter(target.ancestors());
+        starts.retain(|start| target.strip_prefix(start).is_ok_and(|rest| rest.iter().all(|part| part != "..")));
+        let name_from = |start: &&Path| {
+            let (real, rest) = (start.canonicalize().ok()?, target.strip_prefix(start).ok()?);
+            trees.iter().find_map(|(name, tree)| Some(name.join(real.strip_prefix(tree).ok()?).join(rest)))
+        };
+        let Some(name) = starts.iter().rev().find_map(name_from) else { return Ok(target) };
+        Ok(offshoot_filetree::way_between(link, &name))
+    }
+}
