@@ -4,7 +4,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use offshoot_filetree::Glob;
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{Error, Listed, Object, Result};
+use offshoot_s3::{Error, ErrorKind, Listed, Object, Result};
 use std::sync::Arc;
 
 type Found = BoxStream<'static, Result<Listed>>;
@@ -34,6 +34,8 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize, by_level: bool) ->
     // A last part that only has escapes names a folder too, and takes what is below it.
     let takes_folders = !is_last || is_literal || part.contains('\\');
     let (listed, name_glob) = (folder.list_level(start), Glob::confined([format!("./{part}")]).ok());
+    let named = folder.below(part).ok().filter(|_| is_literal);
+    let listed = listed.or_else(move |error| unless_only_it_is_open(named.clone(), error));
     let (prefix, spelt_out) = (folder.prefix(), folder.prefix() + part);
     let descend = move |entry: Listed| {
         let name_fits = |inner: &Object| {
@@ -54,6 +56,14 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize, by_level: bool) ->
         }
     };
     listed.map_ok(descend).try_buffered(REQUESTS_MAX).try_flatten().boxed()
+}
+
+/// Keys may be limited to what is below the very folder that a glob names.
+async fn unless_only_it_is_open(named: Option<Object>, refusal: Error) -> Result<Listed> {
+    match named.filter(|_| refusal.kind == ErrorKind::Denied) {
+        Some(folder) if matches!(folder.list_level("").try_next().await, Ok(Some(_))) => Ok(Listed::Folder(folder)),
+        _ => Err(refusal),
+    }
 }
 
 fn walk(folder: &Object) -> Found {

@@ -440,6 +440,19 @@ fn a_glob_asks_only_for_what_it_can_match() {
 }
 
 #[test]
+fn keys_that_may_list_only_below_a_folder_can_name_it_without_a_slash() {
+    let answer = |request: &str, _| match request.replace("%2F", "/") {
+        request if request.contains("prefix=teams/a/") => page([("teams/a/report", 1)], ""),
+        request if request.starts_with("GET /test/teams/a/report") => reply(206, "x"),
+        _ => error(403, "AccessDenied"),
+    };
+    with_script(answer, || {
+        assert_eq!(Engine::detached().read("read_files", &["s3://test/teams/a"]), Ok(file("a/report", b"x")));
+        assert_fails(Engine::detached().read("read_files", &["s3://test/teams/b"]), "AccessDenied");
+    });
+}
+
+#[test]
 fn a_404_without_the_stores_code_is_no_missing_object() {
     let replies = [
         ("HEAD", reply(404, GATEWAY)),
