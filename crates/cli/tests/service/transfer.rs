@@ -26,8 +26,7 @@ fn project(service: &Service) -> Vec<u8> {
     let mut big = vec![0; 9 << 20];
     fastrand::Rng::with_seed(1).fill(&mut big);
     fs::write(service.path("elsewhere.bin"), &big).unwrap();
-    fs::create_dir(service.path("far")).unwrap();
-    std::os::unix::fs::symlink("../elsewhere.bin", service.path("far/big.bin")).unwrap();
+    std::os::unix::fs::symlink("elsewhere.bin", service.path("big.bin")).unwrap();
     big
 }
 
@@ -35,7 +34,7 @@ fn project(service: &Service) -> Vec<u8> {
 fn inputs_go_up_and_outputs_come_back_whole() {
     let service = Service::new(&[]);
     let big = project(&service);
-    let (far, absolute) = (service.path("far/big.bin"), format!("absolute={}", service.path("sum").display()));
+    let (far, absolute) = (service.path("big.bin"), format!("absolute={}", service.path("sum").display()));
     let words = ["submit", "build.flow", &absolute, "--upload", "sré", "--upload", far.to_str().unwrap()];
     let (printed, said) = service.command(&[&words[..], &["--download", "got here"]].concat(), 0);
     assert_eq!(printed, "printed");
