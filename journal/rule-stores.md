@@ -63,4 +63,4 @@ precedence that `aws-config` is built on, and reads the files itself. That adds 
 ## What it deleted
 
 The clock and the probe of `stragglers.rs`, the copies beside users' objects, the parser of profiles, and the rule for when to sign a request again.
-It added more than it deleted: about 600 lines, most of them for checksums.
+That was 280 lines, and it added 1,100, half of them for checksums.

@@ -31,8 +31,8 @@ An upload is a closed tree, with the paths that it had. [The manual](../docs/ser
 
 ## What it deleted
 
-`given_links.rs`, `stranded_link`, `source_at`, both `check_links`, the guess from a link's time, and the download's list of uploads: about 200 lines. It added
-about 400.
+`given_links.rs`, `stranded_link`, `source_at`, both `check_links`, the guess from a link's time, and the download's list of uploads: about 280 lines. It added
+about 520.
 
 ## What it cost
 

@@ -197,7 +197,9 @@ fn what_cannot_be_isolated_is_refused() {
 fn sources_sinks_and_secrets_keep_to_the_teams_places() {
     let mut teams = Teams::new();
     teams.serve("--allow red=s3://bucket/red");
-    teams.site.shell("ln -s ../private reds/planted; mkdir sent; ln -s \"$PWD/private\" sent/link");
+    teams.site.shell(
+        "ln -s ../private reds/planted; mkdir sent near; ln -s /etc sent/link; ln -s \"$PWD/private\" near/link",
+    );
     let read = |place: &str| format!("read(\"{place}\") | stdout()");
     let link =
         |target: &str| format!("sh('''mkdir d; ln -s {target} d/link''', keep: [\"d\"]).files | write_files(\".\")");
@@ -233,6 +235,7 @@ fn sources_sinks_and_secrets_keep_to_the_teams_places() {
     {
         teams.assert_says("red", "sh('''echo \"$KEY\"''', env: { KEY: key }) | stdout()", options, 2, "isolate");
     }
+    teams.assert_says("red", &read("near/link"), "--upload near", 1, "leads nowhere");
     assert!(!teams.site.path("new").exists() && teams.site.text("private").contains(HIDDEN));
 
     teams.assert_says("red", &read("http://192.0.2.1:$PORT/"), "", 0, "web");
