@@ -3,6 +3,7 @@
 import http.client
 import io
 import json
+import re
 import shutil
 import subprocess
 import tarfile
@@ -21,6 +22,12 @@ PATIENCE_SECONDS = 240
 
 class Trouble(Exception):
     pass
+
+
+def forgotten_run(refusal: object) -> str | None:
+    """The id in the refusal of a key whose run a restore has lost."""
+    found = re.search(r"run (\w+), which a restore of the database has forgotten", str(refusal))
+    return found[1] if found else None
 
 
 def request(url: str, method: str = "GET", body: object = None, key: str = "") -> bytes:
@@ -69,6 +76,10 @@ def see_through(fleet: Fleet, job: Job) -> None:
         _follow(fleet, job, folder)
     except (Trouble, subprocess.TimeoutExpired) as trouble:
         job.trouble = str(trouble)
+        # That is a broken promise too, unless a restore came after the job was sent.
+        if run_id := forgotten_run(trouble):
+            job.ids.append(run_id)
+            job.accepted_at = job.accepted_at or time.time()
     job.left_at = time.time()
     shutil.rmtree(folder)
 

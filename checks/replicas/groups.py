@@ -21,6 +21,8 @@ class Deployer:
         self._ids: list[str] = []
         # When each version was sent, and when it was accepted.
         self._submissions: Spans = []
+        # The versions whose keys were refused as those of forgotten runs.
+        self._refused: list[int] = []
 
     def keep_deploying(self, is_over: threading.Event) -> None:
         while not is_over.is_set():
@@ -38,7 +40,13 @@ class Deployer:
 
     def _deploy(self, **more: object) -> None:
         sent_at = time.time()
-        self._ids.append(self._trace.submit(len(self._ids), 20, _LEASE_SECONDS, False, group="main", **more))
+        try:
+            self._ids.append(self._trace.submit(len(self._ids), 20, _LEASE_SECONDS, False, group="main", **more))
+        except client.Trouble as refusal:
+            if not (run_id := client.forgotten_run(refusal)):
+                raise
+            self._refused.append(len(self._ids))
+            self._ids.append(run_id)
         self._submissions.append((sent_at, time.time()))
 
     def an_older_version_never_follows_a_newer(self, lost: Spans, pauses: Spans) -> Iterator[str]:
@@ -47,6 +55,10 @@ class Deployer:
         ending, beats = client.await_ending(self._fleet.url, self._ids[-1]), self._trace.beats()
         if ending["status"] != "succeeded" or beats[-1].version != len(self._ids) - 1:
             yield f"the last version is not live: {ending}"
+        for version in self._refused:
+            sent_at, refused_at = self._submissions[version]
+            if not any(sent_at < end and start < refused_at for start, end in lost):
+                yield f"run {self._ids[version]} was called forgotten, with no restore"
         newest, offenders = 0, {}
         for beat in beats:
             newest, (sent_at, accepted_at) = max(newest, beat.version), self._submissions[beat.version]

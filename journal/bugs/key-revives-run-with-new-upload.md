@@ -4,8 +4,6 @@ Status: fixed
 
 - **Found by** CI, after the fix of `key-takes-edit-for-download`.
 - **How it showed.** After a database restore, `submit --key --download` with other sources gave exit 0.
-- **Cause.** The client's question of which run has the key skipped the comparison, and brought the run back with the new
-  upload.
-- **Fix.** A forgotten run always compares the upload.
-- **Test.** `the_key_of_a_forgotten_run_is_refused_for_other_sources`.
-- **Cost.** A forgotten run refuses a repeat whose upload holds its download. That is a form of `key-refuses-earlier-download`.
+- **Fix.** A forgotten run doesn't come back: its key is refused, and the refusal names its state. See [the rule for
+  restores](../rule-restores.md).
+- **Test.** `the_key_of_a_forgotten_run_is_refused_and_names_its_state` (crates/cli/tests/service/forgotten.rs).

@@ -5,9 +5,5 @@ Status: fixed
 - **Found by** a model, as a tester.
 - **How it showed.** Plain use. A run that had begun is moved to replicas, finishes another output, and then waits for an
   approval. The result: only what was finished at the move, even from the replica that has the folder.
-- **Cause.** At 0.3.0: crates/service/src/http/transfer.rs:73 prefers the archive that was packed at the move. `finish` packs
-  it again, but `park` doesn't (queue/supervisor/mod.rs:510).
-- **Fix.** Outputs are also packed when a run starts to wait, and an archive counts only while its receipt is the present
-  one.
-- **Test.** `checks/cases/moved-run-download-stale`.
-- **Cost.** Not measured.
+- **Fix.** A move is refused while any run is open. See [the rule for restores](../rule-restores.md).
+- **Test.** `a_move_waits_for_an_approval_and_ends_the_turn_of_a_groups_failed_run` (crates/cli/tests/service/moving.rs).

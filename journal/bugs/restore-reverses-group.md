@@ -9,6 +9,6 @@ Status: fixed
 - **Cause:** A run that its key brought back counted as its group's newest.
 - **Fix:** Its time of acceptance is noted in the bucket before it is confirmed. It comes back with that, and is cancelled if
   a later run is ahead of it.
-- **Test:** `a_run_that_its_key_brings_back_neither_follows_nor_supersedes_a_later_one`
+- **Test:** `a_forgotten_run_neither_follows_nor_supersedes_a_later_one`
   (crates/cli/tests/service/forgotten.rs).
 - **Cost:** One more write to the bucket for each run in a group.

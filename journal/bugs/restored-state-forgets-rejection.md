@@ -1,12 +1,8 @@
 # restored-state-forgets-rejection
 
-Status: open
-Part: 1
-Summary: A restored data folder asks again for an approval that was rejected.
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A restored data folder asks again for an approval that was rejected.
-- **Likely cause.** An answer is kept only in the run's state (crates/run/src/approvals.rs), so a restore takes it back.
-- **Tried.** No fix was found. A backup from before the answer has the same bytes whether the run was then rejected, approved or
-  left waiting. Failing all such runs would end those that only waited. The gate stays shut until somebody approves.
-- **Test.** `checks/open-bugs/tests/restored-state-forgets-rejection`, which is expected to fail.
+- **Fix.** A restored queue fails its open runs, also those that wait. See [the rule for restores](../rule-restores.md).
+- **Test.** `a_copy_asks_for_no_approval_and_runs_nothing_until_it_is_resumed` (crates/cli/tests/service/standing.rs).

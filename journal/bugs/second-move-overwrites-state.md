@@ -7,9 +7,6 @@ Status: fixed
   move. The operator restores the data folder's backup, and moves it again. The result: the output goes from 5 acknowledged
   bytes to 0. The run then ends `succeeded`, and its download is empty, with HTTP 200. An unfinished run lost its `once`
   command's output, and asked for `--again`.
-- **Cause.** At 0.3.0: crates/service/src/queue/moving.rs:99 asks only the database whether a run has been moved. Line 148
-  then uses `Mirror::overwriting` (crates/storage/src/copying.rs:16), and line 120 replaces the packed outputs. The note of
-  the success stays.
-- **Fix.** Another database is refused for a used prefix. If the bucket has a later term of a run, a move adds only its row.
-- **Test.** `checks/cases/second-move-overwrites-state`.
-- **Cost.** Not measured.
+- **Fix.** A move copies no state, and a moved run can't be resumed at the replicas. See [the rule for
+  restores](../rule-restores.md).
+- **Test.** `a_move_keeps_outputs_and_logs_and_makes_no_second_state` (crates/cli/tests/service/moving.rs).

@@ -10,7 +10,7 @@ FLOW
 submit() { "$OFFSHOOT" submit p.flow "v=$1" --key "$1" --group site "${@:2}" > said 2>&1; }
 serve; submit 1; until_ '[ -e began ]'; stop; until_ 'rm -rf backup; cp -a .offshoot backup'; serve; touch go
 submit 1 --wait && submit 2 --wait || exit 99
-sleep 1.1  # A copy from the first second of a run passes for a disk whose clock is ahead.
 stop; rm -rf .offshoot/service/{runs,queue.db?*}; cp -a backup/. .offshoot; serve; submit 1 --wait
 echo "expected version 2 to stay; got $(cat site)"; [ "$(cat site)" = 2 ] && grep -q 'is a copy' said || exit 1
-"$OFFSHOOT" submit --resume "$(ls backup/service/runs)" --wait && [ "$(cat site)" = 1 ]
+"$OFFSHOOT" submit --resume "$(ls backup/service/runs)" --wait 2> said
+echo "expected the resume to be superseded; got version $(cat site)"; [ "$(cat site)" = 2 ] && grep -q superseded said

@@ -13,10 +13,11 @@ serve runs; pg_dump $POSTGRES/runs | psql -Xq $POSTGRES/backup > /dev/null || ex
 stop; serve backup
 "$OFFSHOOT" submit p.flow d="$W/." --key order-17 --wait 2> said
 grep -q "used for another request" said || { echo "expected: other parameters are refused; got: $(cat said)"; exit 1; }
-submit
+"$OFFSHOOT" submit p.flow d="$W" --key order-17 --wait 2> said
+grep -q "has forgotten.*s3://test/runs/" said || { echo "expected: the key is refused; got: $(cat said)"; exit 1; }
 got=$(wc -l < ledger); echo "expected: the once command runs 1 time; got: $got"; [ $got = 1 ] || exit 1
 # Retention frees the key.
-stop; serve backup --keep-for 1ms
+stop; serve runs --keep-for 1ms
 until_ "curl -s -H 'Authorization: Bearer $(cat token)' http://127.0.0.1:7410/metrics | grep 'runs_expired_total 1'"
-stop; serve backup; submit
+stop; serve runs; submit
 got=$(wc -l < ledger); echo "expected: a second run once the first has expired; got: $got"; [ $got = 2 ]

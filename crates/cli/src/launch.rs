@@ -8,6 +8,7 @@ use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
+use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
 use offshoot_run::{Briefing, Cause, Ending, Options, Record};
@@ -99,6 +100,19 @@ impl Prepared {
         self.briefing.as_ref()?.term.as_ref()
     }
 
+    fn place(&self) -> Option<&Place> {
+        self.briefing.as_ref().and_then(|briefing| briefing.place.as_ref()).or(self.record.group.as_ref())
+    }
+
+    /// A run that is superseded is still owed its `finally`.
+    fn check_not_superseded(&self) -> Result {
+        let Some(place) = self.place().filter(|_| self.ended.is_none()) else { return Ok(()) };
+        let later = place.superseder().map_err(|error| Error::invalid(place.unreadable(error)))?;
+        let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
+        let status = if self.briefing.is_some() { Status::Cancelled } else { Status::Invalid };
+        Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })
+    }
+
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
     pub fn get_ready(self, state: &Path, resumed: bool, is_cancelled: impl Fn() -> bool) -> Result<Ready> {
         let (state, timeout, began) = (state.to_owned(), self.options.timeout, Instant::now());
@@ -114,6 +128,7 @@ impl Prepared {
     }
 
     fn open_all(self, state: &Path, resumed: bool) -> Result<Ready> {
+        self.check_not_superseded()?;
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
         if let Some(place) = record.sent_secrets.iter().find(|place| briefing.is_some() && !sent.contains_key(*place)) {
@@ -177,6 +192,8 @@ impl Ready {
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
         let Self { prepared, secrets, orchestrator, events } = self;
+        let (group, step_seed) = (prepared.place().cloned(), prepared.record.step_seed());
+        let fence = group.as_ref().map(|place| place.member.number);
         let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
         let umask = record.umask.or_else(offshoot_os::own_umask);
         offshoot_os::set_umask(umask);
@@ -201,7 +218,7 @@ impl Ready {
         let platform = record.platform.clone().unwrap_or_else(Platform::own);
         let is_pinned = cache.fleet.is_some() && program.pin_cached_hand_offs(&platform);
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
-        if briefing.as_ref().is_some_and(|briefing| briefing.is_in_group) {
+        if group.is_some() || briefing.as_ref().is_some_and(|briefing| briefing.is_in_group) {
             program.ensure_finally();
         }
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
@@ -230,6 +247,7 @@ impl Ready {
             bulletin: briefing.as_ref().and_then(|it| it.bulletin.clone()).filter(|_| record.announces_take_overs),
             host_scratch: briefing.as_ref().and_then(|briefing| briefing.host_scratch.clone()),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
+            group,
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),
@@ -243,7 +261,7 @@ impl Ready {
             locale: record.locale.unwrap_or_else(offshoot_os::own_locale),
             umask,
             ignores_images: options.ignore_images,
-            settings: offshoot_core::Settings { request, ..options.settings() },
+            settings: offshoot_core::Settings { request, step_seed, fence, ..options.settings() },
             memory_bytes: options.memory,
             log_bytes_max: options.log_limit,
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),

@@ -12,6 +12,8 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let settings = Settings {
         again: Vec::new(),
         is_state_a_copy: false,
+        step_seed: [0; 32],
+        fence: None,
         request: None,
         single: true,
         lease: Time::from_secs(10),

@@ -26,8 +26,8 @@ pub struct Briefing {
     pub locale: Option<offshoot_os::Locale>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
-    /// Unless it may have, this is to go once its state is made, so that a restore of the queue shows.
-    pub queue_seal: Option<PathBuf>,
+    /// A new run's id at the service.
+    pub id: Option<String>,
     pub secrets: secrets::Sent,
     /// In the file, they are here instead.
     pub encrypted_secrets: Vec<u8>,
@@ -50,10 +50,10 @@ pub struct Briefing {
     pub has_own_directory: bool,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
-    /// The file that the root's [tenancy](crate::tenancy) rests on.
-    pub lock: Option<PathBuf>,
     /// The next run of its group starts as it ends, so no command may outlast it.
     pub is_in_group: bool,
+    /// It counts instead of the record's, since the service's folder may have moved.
+    pub place: Option<crate::group::Place>,
     /// Where a replica keeps its [`Bulletin`](crate::take_overs::Bulletin), if that covers the run.
     pub bulletin: Option<PathBuf>,
     /// If the run may move between replicas, the folders that all of them have.
@@ -131,11 +131,9 @@ impl Briefing {
         self.own_directory.as_ref().filter(|_| self.has_own_directory && self.outbox.is_some()).map(|(_, here)| &**here)
     }
 
-    /// Puts its tenancy and confinement in force, for this whole process.
+    /// Puts its confinement in force, for this whole process.
     pub fn confine(&self) -> Result<()> {
         use offshoot_storage::confinement::{check_links_in, confine};
-        let tenancy = self.lock.as_deref().map_or(Ok(()), crate::tenancy::begin);
-        tenancy.map_err(|error| Error::invalid(format!("cannot watch the root's lock: {error}")))?;
         let Some(mut confinement) = self.confinement.clone() else { return Ok(()) };
         let own = self.own_directory.as_ref().and_then(|(_, here)| here.canonicalize().ok());
         confinement.own_folder = own.as_ref().map(|folder| folder.to_string_lossy().into());

@@ -7,6 +7,7 @@ pub mod cache;
 mod changes;
 mod error;
 pub mod folder;
+pub mod group;
 mod options;
 mod outcome;
 pub mod project;
@@ -18,7 +19,6 @@ pub mod secrets;
 mod sources;
 pub mod success;
 pub mod take_overs;
-pub mod tenancy;
 pub mod term;
 
 pub use briefing::Briefing;

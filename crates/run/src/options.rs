@@ -173,6 +173,8 @@ impl Options {
             grace,
             again,
             is_state_a_copy: false,
+            step_seed: [0; 32],
+            fence: None,
             request: None,
             policy,
             limits,

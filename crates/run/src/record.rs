@@ -55,6 +55,11 @@ pub struct Record {
     /// It has succeeded, and its arguments have gone, since they may have been confidential.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_concluded: bool,
+    /// Its id at the service that began it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub service_id: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<crate::group::Place>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +86,11 @@ impl Record {
     pub fn require(state: &Path) -> Result<Self> {
         let advice = "Give the folder that `offshoot run` used for `--state`";
         Self::read(state)?.ok_or_else(|| Error::invalid(format!("`{}` holds no run. {advice}", state.display())))
+    }
+
+    /// What its steps' ids are made from. A service's run keeps it even if a restore makes the run begin again.
+    pub fn step_seed(&self) -> [u8; 32] {
+        blake3::hash(self.service_id.as_ref().unwrap_or(&self.id).as_bytes()).into()
     }
 
     /// A concluded run has none, and no root will need any.

@@ -68,9 +68,9 @@ pub fn receipt(run @ Run { state, .. }: &Run) -> Result<String> {
 }
 
 /// Whether the run has written through `..` into what is removed with it. No download has that. It blocks.
-pub fn has_any_beside_own_folder(Run { id, state, .. }: &Run) -> Result<bool> {
+pub fn has_any_beside_own_folder(run @ Run { id, state, .. }: &Run) -> Result<bool> {
     if offshoot_storage::recorded_run(state.as_ref()).map_err(unreadable)?.is_none() {
-        return Ok(false);
+        return Ok(PackedOutputs::find(run)?.is_some_and(|packed| packed.has_any_beside));
     }
     let is_beside =
         |path: &PathBuf| path.iter().skip_while(|part| *part != &**id).nth(1).is_some_and(|it| it != "work");
@@ -78,7 +78,10 @@ pub fn has_any_beside_own_folder(Run { id, state, .. }: &Run) -> Result<bool> {
 }
 
 /// The names of the sources there. It blocks.
-pub fn read_in_own_folder(Run { id, state, .. }: &Run) -> Result<Vec<PathBuf>> {
+pub fn read_in_own_folder(run @ Run { id, state, .. }: &Run) -> Result<Vec<PathBuf>> {
+    if let Some(packed) = PackedOutputs::find(run)?.filter(|packed| !packed.inputs.is_empty()) {
+        return Ok(packed.inputs.iter().map(|name| offshoot_os::path_from_bytes(name)).collect());
+    }
     let name_of = |path: &PathBuf| {
         let mut parts = path.iter().skip_while(|part| *part != &**id);
         (parts.nth(1)? == "work").then(|| parts.collect())

@@ -1,9 +1,9 @@
-//! The download of a run that began before its service had replicas. Its roots back nothing up, so the archive that its
-//! folder gives is kept with its state instead.
+//! The download of a run that ended before its service had replicas. Its state stays in the data folder, so the archive that
+//! this gives is kept in the bucket instead.
 
 use crate::folder::RunFolder;
 use crate::model::Run;
-use crate::outputs::{finished_outputs, receipt};
+use crate::outputs::{finished_outputs, has_any_beside_own_folder, read_in_own_folder, receipt};
 use crate::{Error, Result, blocking, random_hex};
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
@@ -24,30 +24,45 @@ pub struct PackedOutputs {
     pub is_empty: bool,
     /// The finished outputs that aren't in the run's own folder.
     pub elsewhere: usize,
+    /// Some are in what is removed with the run.
+    #[serde(default)]
+    pub has_any_beside: bool,
+    /// The names of the sources that the run has read in its own folder.
+    #[serde(default)]
+    pub inputs: Vec<Vec<u8>>,
 }
 
 impl PackedOutputs {
     /// Replaces any that `state` has. It blocks.
-    pub fn save(run: &Run, folder: &RunFolder, state: &str) -> Result {
+    pub fn save(run: &Run, has_run: bool, folder: &RunFolder, state: &str) -> Result {
         // The folder may be from a backup that is older than the archive.
-        if !folder.work().exists() || Self::find(run)?.is_some_and(|packed| packed.receipt.is_some()) {
+        if Self::find(run)?.is_some_and(|packed| packed.receipt.is_some()) {
             return Ok(());
         }
         let write = |name: &str, content| {
             notes::write(&report_url(state, name), content).map_err(Error::cannot("save a run's outputs"))
         };
-        let receipt = receipt(run).ok();
-        // A download then gives the same reason.
+        let receipt = receipt(&Run { state: state.into(), ..run.clone() }).ok();
         let leave_behind = |error: &dyn std::fmt::Display| {
             log!("the outputs of run {} stay on this machine: {error}", run.id);
             write(INDEX, b"null".into())
         };
-        let (mut packing, elsewhere) = match finished_outputs(run, false, &folder.work()) {
+        let find = || -> Result<_> {
+            let found = finished_outputs(run, has_run, &folder.work())?;
+            Ok((found, has_any_beside_own_folder(run)?, read_in_own_folder(run)?))
+        };
+        let ((mut packing, elsewhere), has_any_beside, inputs) = match find() {
             Ok(found) => found,
             Err(error) => return leave_behind(&error),
         };
         packing.lists_top = true;
-        let mut packed = Self { name: random_hex(8)?, parts: 0, receipt, is_empty: packing.is_empty(), elsewhere };
+        // Its own state gives that download.
+        if packing.backed_up.is_some() {
+            return Ok(());
+        }
+        let (name, is_empty) = (random_hex(8)?, packing.is_empty());
+        let inputs = inputs.iter().map(|name| offshoot_os::path_bytes(name).to_vec()).collect();
+        let mut packed = Self { name, parts: 0, receipt, is_empty, elsewhere, has_any_beside, inputs };
         let mut parts = packing.into_parts(()).map_err(Error::cannot("start a thread"))?;
         while let Some(part) = parts.blocking_recv() {
             match part {

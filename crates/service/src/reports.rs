@@ -82,8 +82,12 @@ fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
     (is_url(state) && Outbox::is_in(&folder.path)).then(send).unwrap_or(Ok(())).map_err(explain("send a run's reports"))
 }
 
-/// Moves them from the folder to the store. It can be repeated.
-pub fn import(folder: &RunFolder, state: &str) -> Result {
+/// Copies them from the folder to the store. It can be repeated, also after a run with a local state has gone on.
+pub fn import(folder: &RunFolder, state: &str, has_local_state: bool) -> Result {
+    if has_local_state && Outbox::is_in(&folder.path) {
+        remove(state, false)?;
+        Outbox::forget(&folder.path).map_err(Error::cannot("copy its reports"))?;
+    }
     let sent = import_stdout(folder, state).and_then(|()| Outbox::open(&folder.path, state)?.send(false));
     sent.map(drop).map_err(explain("copy its reports"))
 }

@@ -192,6 +192,8 @@ impl Scenario {
         let settings = Settings {
             again: Vec::new(),
             is_state_a_copy: false,
+            step_seed: [0; 32],
+            fence: None,
             request: None,
             single: dice.percent(2),
             lease,

@@ -2,10 +2,10 @@
 
 use crate::error::{Error, found};
 use crate::folder::{Folder, JOURNAL, LEDGER, LOCK};
-use crate::journal::{self, Entry, Header, frames};
+use crate::journal::{self, Entry, frames};
 use crate::opening::Recalled;
 use crate::remote::{self, Fact, Mirror};
-use crate::seal::is_younger_than_its_run;
+use crate::seal::{self, Seal};
 use offshoot_filetree::remove_tree;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
@@ -27,9 +27,9 @@ pub fn is_unborn(dir: &Path) -> bool {
 /// resumed afterwards. A copy of a local state removes nothing, since the original may still need it all.
 pub fn discard_staging(dir: &Path) -> Result<(), Error> {
     if Location::is_object(path_bytes(dir)) {
-        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| discard_unless(copy.path(), |_| false));
+        return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| discard_unless(copy.path(), |_| Ok(false)));
     }
-    discard_unless(dir, |header| is_younger_than_its_run(dir, header.created_ns))
+    discard_unless(dir, |noted| seal::is_a_copy_of_unfinished(dir, noted))
 }
 
 /// Removes the unacknowledged output that a dead root has left readable in object storage. The run can still be resumed.
@@ -40,14 +40,17 @@ pub fn remove_pieces(dir: &Path) -> Result<(), Error> {
     Ok(remote::remove_pieces_if(dir, || true)?)
 }
 
-fn discard_unless(dir: &Path, is_a_copy: impl Fn(&Header) -> bool) -> Result<(), Error> {
+fn discard_unless(dir: &Path, is_a_copy: impl Fn(Option<Seal>) -> crate::error::Result<bool>) -> Result<(), Error> {
     let (mut places, mut has_objects) = (Vec::new(), false);
     let read = journal::read_if_begun(dir, |entry| match entry {
         Entry::Area(area) => places.push(path_from_bytes(area)),
         Entry::Remote(Fact::Folder(_) | Fact::Uploading(_)) => has_objects = true,
         _ => {}
     })?;
-    let Some((_, summary)) = read.filter(|(header, _)| !is_a_copy(header)) else { return Ok(()) };
+    let Some((_, summary)) = read else { return Ok(()) };
+    if is_a_copy(summary.seal)? {
+        return Ok(());
+    }
     let sinks = summary.sinks.into_values();
     for place in places.into_iter().chain(sinks.map(|sink| path_from_bytes(&sink.staging))) {
         if place.is_absolute() {

@@ -10,7 +10,6 @@ mod claims;
 mod commit;
 mod confidential;
 pub mod confinement;
-mod copying;
 mod enclosure;
 mod encoding;
 mod error;
@@ -41,7 +40,6 @@ mod uploaded;
 mod watches;
 
 pub use builtins::register;
-pub use copying::copy_to_store;
 pub use enclosure::Remark;
 pub use error::Error;
 pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};

@@ -100,6 +100,27 @@ impl Store {
         footprint::recall_claims(&run.root)?;
         Ok(run.into_store(take_record)?)
     }
+
+    /// Takes a state in object storage from its root, which can then acknowledge nothing more.
+    pub fn fence(url: &Path) -> Result<(), Error> {
+        Ok(Mirror::take_over(url, &|| Ok(())).map(drop)?)
+    }
+
+    /// Fills a folder with a state that is in object storage, to be read and never resumed.
+    pub fn fetch_copy(url: &Path, to: &Path) -> Result<(), Error> {
+        Ok(Mirror::peek(url, true)?.map_or(Ok(()), |fetched| copy_tree(fetched.path(), to))?)
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    if !from.is_dir() {
+        return std::fs::copy(from, to).map(drop).cant("copy", from);
+    }
+    offshoot_os::create_private_dir(to).cant("make", to)?;
+    from.read_dir().cant("read", from)?.try_for_each(|entry| {
+        let name = entry.cant("read", from)?.file_name();
+        copy_tree(&from.join(&name), &to.join(&name))
+    })
 }
 
 fn take_folder(dir: &Path, may_take_over: MayTakeOver) -> Result<Folder> {

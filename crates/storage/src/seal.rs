@@ -3,11 +3,12 @@
 //!
 //! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
 //! Each start of a `once` command, and of a spell of printing, makes a new seal and removes the last, so a restore over the
-//! state itself shows too. A state without one is judged by its lock, which was made just before its run began.
+//! state itself shows too. A state without a matching seal is a copy. One in object storage is sealed only if its run has a use
+//! for that, since it takes three requests.
 
 use crate::encoding::key_of;
 use crate::error::{Context, Result, fail, found};
-use crate::folder::{DATA, Folder, LOCK, open_private};
+use crate::folder::{DATA, Folder, open_private};
 use crate::journal::{Entry, Journal};
 use crate::remote::Mirror;
 use crate::root::Root;
@@ -20,9 +21,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-/// How far the clock of a network disk may be ahead of the root's.
-const DISK_CLOCK_LEAD_NS: i64 = 1_000_000_000;
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Seal {
     number: u64,
@@ -33,27 +31,26 @@ pub struct Seal {
 
 const MISSING: Seal = Seal { number: 0, identity: 0, replaces: None };
 
+impl Seal {
+    fn of(folder: &Folder, number: u64, replaces: Option<u64>) -> Result<Self> {
+        let Some(identity) = identity(folder, number)? else { return fail("the run's new seal has gone") };
+        Ok(Self { number, identity, replaces })
+    }
+}
+
 impl Store {
-    /// Whether the state is a copy, for a run that has `once` commands. One that has no seal yet is given its first.
-    pub fn is_a_copy(&self) -> Result<bool> {
+    /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
+    /// commands, has had one from its start.
+    pub fn is_a_copy(&self, has_effects: bool) -> Result<bool> {
         let root = self.root()?;
-        if is_a_copy(root)? {
+        if is_a_copy(root)? || has_effects && root.incarnation > 1 && root.seal.lock().is_none() {
             // So the journal keeps the old one, and every later root finds the same.
             *root.seal.lock() = None;
             return Ok(true);
         }
         let noted = *root.seal.lock();
-        let Some(seal) = noted else {
-            return seal_afresh(root).map(|()| false);
-        };
+        let Some(seal) = noted else { return self.seal().map(|()| false) };
         seal.replaces.map_or(Ok(()), |number| remove(&root.folder, number)).map(|()| false)
-    }
-
-    /// Whether a local state folder is a copy that was made after this Unix time.
-    pub fn is_copied_since(state: &Path, time_ns: i64) -> bool {
-        let header = || Some(crate::journal::read_if_begun(state, |_| {}).ok()??.0);
-        state.join(LOCK).metadata().is_ok_and(|lock| born_ns(&lock) > time_ns)
-            && header().is_some_and(|header| is_younger_than_its_run(state, header.created_ns))
     }
 
     /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
@@ -95,8 +92,7 @@ impl Sealer {
     fn replace(&self, last: &mut Option<Seal>) -> Result<()> {
         let (folder, number, replaces) = (&self.folder, offshoot_os::random_id(), last.map(|last| last.number));
         make(folder, number)?;
-        let Some(identity) = identity(folder, number)? else { return fail("the run's new seal has gone") };
-        let seal = Seal { number, identity, replaces };
+        let seal = Seal::of(folder, number, replaces)?;
         self.journal.append(&Entry::Sealed(seal))?;
         self.journal.sync()?;
         *last = Some(seal);
@@ -104,39 +100,34 @@ impl Sealer {
     }
 }
 
+/// Gives a new local state its first seal, which is durable with the first commit.
+pub fn begin(root: &Root) -> Result<()> {
+    let (data, number) = (root.folder.path.join(DATA), offshoot_os::random_id());
+    create_private_dir(&data).cant("make", &data)?;
+    open_private(&path(&root.folder.path, number))?;
+    root.unsynced.lock().name(&path(&root.folder.path, number));
+    let seal = Seal::of(&root.folder, number, None)?;
+    *root.seal.lock() = Some(seal);
+    root.journal.append(&Entry::Sealed(seal))
+}
+
 pub fn is_a_copy(root: &Root) -> Result<bool> {
-    let was_local = root.incarnation > 1 && !root.folder.is_mirrored();
     match *root.seal.lock() {
         Some(seal) => Ok(identity(&root.folder, seal.number)? != Some(seal.identity)),
-        None if !was_local => Ok(false),
-        None => Ok(match root.identities.lock().get(birth())? {
-            Some(noted) => root.folder.path.join(LOCK).metadata().is_ok_and(|it| born_ns(&it) > noted.cast_signed()),
-            None => is_younger_than_its_run(&root.folder.path, root.created_ns),
-        }),
+        None => Ok(!root.folder.is_mirrored()),
     }
 }
 
-/// Names the time at which the original's lock was made, by its disk's own clock.
-fn birth() -> u64 {
-    key_of(&"birth of the lock")
+/// Whether a local state is a copy of one that may still need what its run has staged. A success removes the seal's folder.
+pub fn is_a_copy_of_unfinished(state: &Path, seal: Option<Seal>) -> Result<bool> {
+    let Some(seal) = seal else { return Ok(true) };
+    Ok(state.join(DATA).exists() && local_identity(state, seal.number)? != Some(seal.identity))
 }
 
-/// For a new run.
-pub fn note_birth(root: &Root) -> Result<()> {
-    let lock = root.folder.path.join(LOCK).metadata().ok().filter(|_| !root.folder.is_mirrored());
-    let Some(born) = lock.map(|lock| born_ns(&lock)) else { return Ok(()) };
-    root.identities.lock().first_seen(&root.journal, birth(), born.cast_unsigned()).map(drop)
-}
-
-/// The same for a state in object storage that hasn't been taken over.
+/// For a state in object storage that hasn't been taken over.
 pub fn is_a_copy_at(url: &Path, seal: Option<Seal>) -> Result<bool> {
     let differs = |seal: Seal| Ok(identity_of(&Mirror::note_at(url, &name(seal.number))?)? != Some(seal.identity));
     seal.map_or(Ok(false), differs)
-}
-
-/// Whether a local state folder was made after its run had begun, and so as a copy.
-pub fn is_younger_than_its_run(state: &Path, created_ns: i64) -> bool {
-    state.join(LOCK).metadata().is_ok_and(|lock| born_ns(&lock) > created_ns + DISK_CLOCK_LEAD_NS)
 }
 
 /// The change time also moves with a new owner or link, so it serves only where there is no better.
@@ -145,39 +136,25 @@ fn born_ns(file: &Metadata) -> i64 {
     born.map_or(file_identity(file).changed_ns, |born| born.as_nanos() as i64)
 }
 
-/// Makes a copy that is to replace a state count as that does: as the run's own, or as a copy.
-pub fn hand_over(original: &Root, copy: &Root) -> Result<()> {
-    if is_a_copy(original)? {
-        copy.journal.append(&Entry::Sealed(MISSING)).and_then(|()| copy.journal.sync())
-    } else {
-        seal_afresh(copy)
-    }
-}
-
-/// For a run that has succeeded.
+/// For a run that has succeeded. A local one goes with the state's data.
 pub fn discard(root: &Root) {
-    _ = root.seal.lock().take().map(|seal| remove(&root.folder, seal.number));
-}
-
-fn seal_afresh(root: &Root) -> Result<()> {
-    let mut seal = root.seal.lock();
-    *seal = None;
-    Sealer::new(root).replace(&mut seal)
+    let seal = root.seal.lock().take().filter(|_| root.folder.is_mirrored());
+    _ = seal.map(|seal| remove(&root.folder, seal.number));
 }
 
 fn name(number: u64) -> String {
     format!("seal-{number:016x}")
 }
 
-fn path(folder: &Folder, number: u64) -> PathBuf {
-    folder.path.join(DATA).join(name(number))
+fn path(state: &Path, number: u64) -> PathBuf {
+    state.join(DATA).join(name(number))
 }
 
 fn make(folder: &Folder, number: u64) -> Result<()> {
     if let Some(note) = folder.note(&name(number))? {
         return Ok(offshoot_s3::wait(note.write([]))?);
     }
-    let (data, path) = (folder.path.join(DATA), path(folder, number));
+    let (data, path) = (folder.path.join(DATA), path(&folder.path, number));
     create_private_dir(&data).cant("make", &data)?;
     let synced = open_private(&path)?.sync_all();
     synced.and_then(|()| sync_dir(&data)).and_then(|()| sync_dir(&folder.path)).cant("sync", &path)
@@ -188,7 +165,11 @@ fn identity(folder: &Folder, number: u64) -> Result<Option<u64>> {
     if let Some(note) = folder.note(&name(number))? {
         return identity_of(&note);
     }
-    let path = path(folder, number);
+    local_identity(&folder.path, number)
+}
+
+fn local_identity(state: &Path, number: u64) -> Result<Option<u64>> {
+    let path = path(state, number);
     Ok(found(path.metadata()).cant("read", &path)?.map(|file| key_of(&(file_identity(&file).inode, born_ns(&file)))))
 }
 
@@ -200,6 +181,24 @@ fn remove(folder: &Folder, number: u64) -> Result<()> {
     if let Some(note) = folder.note(&name(number))? {
         return Ok(offshoot_s3::notes::remove(&note.to_string())?);
     }
-    let path = path(folder, number);
+    let path = path(&folder.path, number);
     found(fs::remove_file(&path).and_then(|()| sync_dir(&folder.path.join(DATA)))).map(drop).cant("remove", &path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::journal::Header;
+
+    /// It may have been copied over the folder itself, which leaves no other trace.
+    #[test]
+    fn a_state_that_an_earlier_release_left_without_a_seal_is_a_copy_for_good() {
+        let state = tempfile::tempdir().unwrap();
+        let (base, created_ns) = (offshoot_os::path_bytes(state.path()).into(), crate::store::now_ns());
+        let header = Header { run_id: 1, created_ns, base, run: Vec::new(), ledger_len: 0 };
+        Journal::create(&Arc::new(Folder::lock(state.path()).unwrap()), header).unwrap();
+        for _ in 0..2 {
+            assert_eq!(Store::open(state.path(), Arc::new(drop)).unwrap().0.is_a_copy(true), Ok(true));
+        }
+    }
 }

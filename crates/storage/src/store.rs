@@ -2,7 +2,7 @@
 
 use crate::commit;
 use crate::error::{Context, Error, Result, fail};
-use crate::folder::Folder;
+use crate::folder::{DATA, Folder};
 use crate::footprint;
 use crate::journal::{Entry, Header, Journal};
 use crate::remote::reach::Reach;
@@ -63,19 +63,24 @@ impl Store {
     /// Here and in `open`, `dir` may be an `s3://` URL.
     pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
         let store = Self::create_unsynced(dir, run, base, observer)?;
-        let root = store.root()?;
+        store.begin_saving().map(|()| store)
+    }
+
+    /// The second half of [`Store::create`].
+    pub fn begin_saving(&self) -> Result<(), Error> {
+        let root = self.root()?;
         if root.folder.is_mirrored() {
             root.folder.check_server()?;
             // It has no lock, so only this keeps a second new run from taking the folder.
             root.journal.sync()?;
         }
         // The run starts without waiting for this. A failure is remembered, and reported by the next sync.
-        let (journal, parent) = (root.journal.clone(), root.folder.path.join(".."));
-        let _ = std::thread::Builder::new().spawn(move || (journal.sync(), sync_dir(&parent)));
-        Ok(store)
+        let (journal, [data, parent]) = (root.journal.clone(), [DATA, ".."].map(|name| root.folder.path.join(name)));
+        let _ = std::thread::Builder::new().spawn(move || (sync_dir(&data), journal.sync(), sync_dir(&parent)));
+        Ok(())
     }
 
-    /// The same for a state in object storage, which isn't this run's until the caller has synced it.
+    /// The first half. A state in object storage isn't this run's until it has been synced.
     pub fn create_unsynced(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
         let (folder, new_folders) = make_folder(dir)?;
         let header = Header {
@@ -91,7 +96,9 @@ impl Store {
         let area = first_area(header.run_id, state, &path_from_bytes(&header.base));
         journal.append(&Entry::Area(path_bytes(&area)))?;
         let root = Root::new(folder, journal, &header, 1, vec![area], observer);
-        crate::seal::note_birth(&root)?;
+        if !root.folder.is_mirrored() {
+            crate::seal::begin(&root)?;
+        }
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
         Ok(Arc::new(Self::with(Some(root))))
     }
@@ -251,6 +258,11 @@ impl Store {
             Ok(root) => root.stdout.when_printed(root, Box::new(then)),
             Err(fault) => then(Err(fault)),
         }
+    }
+
+    /// Whether the journal's name no longer leads to all that this root has written, as after a restore of its folder.
+    pub fn is_displaced(&self) -> bool {
+        self.root.as_ref().is_some_and(|root| root.journal.is_displaced())
     }
 
     /// Whether another root can take the run over while this one lives.

@@ -87,6 +87,8 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
         treatments: treatments.version_for(&program)?,
         has_secret_history: true,
         is_concluded: false,
+        service_id: briefing.as_ref().and_then(|briefing| briefing.id.clone()),
+        group: briefing.as_ref().and_then(|briefing| briefing.place.clone()),
     };
     crate::own_run::begin(state, &record, briefing.is_some());
     record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program))?;
@@ -105,8 +107,8 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let mut root =
-        Root::create(state, &prepared.record, prepared.term(), prepared.options.timeout).map_err(Error::invalid)?;
+    let mut root = Root::create(state, &prepared.record, &prepared.program, prepared.term(), prepared.options.timeout)
+        .map_err(Error::invalid)?;
     let own_directory = prepared.briefing.as_ref().and_then(|briefing| briefing.own_directory.as_ref());
     if own_directory.is_some_and(|(_, here)| *here == prepared.record.working_directory) {
         let noted = root.store().note_uploaded_base();
@@ -114,8 +116,6 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
     }
     if prepared.briefing.as_ref().is_some_and(|briefing| briefing.may_have_begun) {
         root.store().note_copy().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
-    } else if let Some(seal) = prepared.briefing.as_ref().and_then(|briefing| briefing.queue_seal.as_ref()) {
-        _ = fs::remove_file(seal).and_then(|()| seal.parent().map_or(Ok(()), offshoot_os::sync_dir));
     }
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));

@@ -29,9 +29,13 @@ fn note_of_success(shared: &Shared, place: &Service, id: &str) -> String {
 }
 
 fn deploy(replica: &Service, name: &str, options: &[&str]) -> String {
+    try_to_deploy(replica, name, options, 0).0.trim().into()
+}
+
+fn try_to_deploy(replica: &Service, name: &str, options: &[&str], code: i32) -> (String, String) {
     replica.write("p.flow", &CLEANING.replacen("gate })", "gate }) on engine()", 1));
     let words = ["submit", "p.flow", &replica.gate(name), "out=out", "--group=site", "--key", name, "--grace=1s"];
-    replica.command(&[&words, options].concat(), 0).0.trim().into()
+    replica.command(&[&words, options].concat(), code)
 }
 
 #[test]
@@ -57,37 +61,51 @@ fn a_forgotten_run_whose_root_is_paused_has_stopped_for_good_before_its_group_go
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
-fn a_run_that_its_key_brings_back_neither_follows_nor_supersedes_a_later_one() {
+fn a_forgotten_run_neither_follows_nor_supersedes_a_later_one() {
     with_shared(|shared| {
         let mut replica = shared.replica(&["--concurrency=0"]);
         let old = deploy(&replica, "old", &["--supersede"]);
-        let new = deploy(&replica, "new", &[]);
         forget_runs(&shared, &mut replica);
         replica.write("new.hold", "");
-        assert_eq!(deploy(&replica, "new", &[]), new);
-        assert_eq!(deploy(&replica, "old", &["--supersede"]), old);
+        let new = deploy(&replica, "new", &[]);
+        replica.await_starts("new", 1);
+        assert_contains(try_to_deploy(&replica, "old", &["--supersede"], 2).1, &format!("run {old}, which a restore"));
         replica.release("new");
         replica.expect(&new, "succeeded");
-        assert_eq!(replica.expect(&old, "cancelled")["superseded_by"], new);
-        assert_eq!(replica.starts("old"), 0);
+        assert_eq!((replica.starts("old"), replica.starts("new")), (0, 1));
     });
 }
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
-fn the_key_of_a_forgotten_run_is_refused_for_other_sources() {
+fn the_key_of_a_forgotten_run_is_refused_and_names_its_state() {
     with_shared(|shared| {
         let mut replica = shared.replica(&[]);
         replica.write("p.flow", r#"treatment main() { read("code") | append("app") }"#);
-        let words = ["submit", "p.flow", "--key=k", "--upload=code", "--download=got"];
+        let words = ["submit", "p.flow", "--key=k", "--upload=code"];
         replica.write("code", "old");
-        replica.command(&words, 0);
+        let id = replica.command(&words, 0).0;
+        let state = replica.expect(id.trim(), "succeeded")["state"].as_str().unwrap().to_owned();
         forget_runs(&shared, &mut replica);
-        replica.write("code", "new");
-        assert_contains(replica.command(&words, 2).1, "another upload");
-        replica.write("code", "old");
-        replica.write("got/app", "history");
-        assert_contains(replica.command(&words, 1).1, "holds other bytes");
+        for code in ["new", "old"] {
+            replica.write("code", code);
+            assert_contains(replica.command(&words, 2).1, &format!("`{state}`"));
+        }
+        assert_eq!(replica.get("/v1/runs")["runs"], serde_json::json!([]));
+    });
+}
+
+/// The bucket is the same as after a request that was cut short before its run was accepted.
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_key_whose_run_has_left_no_trace_is_accepted() {
+    with_shared(|shared| {
+        let mut replica = shared.replica(&["--concurrency=0"]);
+        replica.write("p.flow", r#"treatment main() { bytes("x") | stdout() }"#);
+        let id = replica.command(&["submit", "p.flow", "--key=k"], 0).0;
+        forget_runs(&shared, &mut replica);
+        assert_eq!(replica.command(&["submit", "p.flow", "--key=k"], 0).0, id);
+        replica.expect(id.trim(), "succeeded");
     });
 }
 
@@ -166,6 +184,10 @@ fn a_repeat_notes_the_cancels_of_its_first_try_and_such_a_note_yields_to_a_later
             ask_store(&replica, &note, "-X DELETE");
             submit(2);
             replica.kill();
+            // Or else the group's note would cancel it, whatever the note of the cancel says.
+            let listing = ask_store(&replica, &format!("?prefix={}%2F.offshoot%2Fgroups-2%2F", shared.prefix), "");
+            let keys = listing.split("<Key>").filter_map(|rest| Some(rest.split_once("</Key>")?.0));
+            keys.filter(|key| key.ends_with(&new)).for_each(|key| drop(ask_store(&replica, key, "-X DELETE")));
             shared.database.sql(&format!(
                 "DELETE FROM offshoot.runs WHERE id = '{new}';
                 UPDATE offshoot.runs SET status = 'queued', queued_at = {queued_at}, finished_at = NULL WHERE id = '{old}'"
@@ -200,22 +222,20 @@ fn a_cancelled_run_that_waits_in_a_backup_ends_once_that_is_wholly_restored() {
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
-fn a_run_that_its_key_brings_back_is_still_cancelled() {
+fn a_forgotten_run_that_was_cancelled_in_the_queue_does_not_come_back() {
     with_shared(|shared| {
         let mut replica = shared.replica(&["--concurrency=0"]);
-        let id = deploy(&replica, "a", &[]);
-        replica.command(&["submit", "--cancel", &id, "--wait"], 130);
+        replica.write("p.flow", r#"treatment main() { bytes("x") | stdout() }"#);
+        let id = replica.command(&["submit", "p.flow", "--key=k"], 0).0;
+        replica.command(&["submit", "--cancel", id.trim(), "--wait"], 130);
         forget_runs(&shared, &mut replica);
-        assert_eq!(deploy(&replica, "a", &[]), id);
-        replica.expect(&id, "cancelled");
-        assert_eq!(replica.starts("a"), 0);
-        replica.command(&["submit", "--resume", &id, "--wait"], 0);
+        assert_contains(replica.command(&["submit", "p.flow", "--key=k"], 2).1, "has forgotten");
     });
 }
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
-fn a_run_that_its_key_brings_back_behind_a_later_one_keeps_its_root() {
+fn a_groups_next_run_waits_for_the_root_of_a_forgotten_one() {
     with_shared(|shared| {
         let mut replica = shared.replica(&[]);
         replica.write("p.flow", CLEANING);
@@ -224,15 +244,15 @@ fn a_run_that_its_key_brings_back_behind_a_later_one_keeps_its_root() {
             replica.command(&words, 0).0.trim().to_owned()
         };
         replica.write("old.hold", "");
-        let [old, new] = ["old", "new"].map(|name| submit(&replica, name));
+        submit(&replica, "old");
         replica.await_starts("old", 1);
         forget_runs(&shared, &mut replica);
-        assert_eq!(["new", "old"].map(|name| submit(&replica, name)), [&*new, &*old]);
-        let is_cancelling = replica.get(&format!("/v1/runs/{old}"))["cancelling"] == true;
+        let new = submit(&replica, "new");
+        let note = || ask_store(&replica, &format!("?prefix={}%2F.offshoot%2F", shared.prefix), "");
+        eventually("its turn", || note().contains(&format!("-{new}<")).then_some(()));
         replica.release("old");
-        assert!(!is_cancelling);
-        replica.expect(&old, "succeeded");
         replica.expect(&new, "succeeded");
+        assert_eq!(replica.read("old.cleaned"), "succeeded\n");
         replica.shell("[ ! old.cleaned -nt new.starts ]");
         assert_eq!(replica.starts("old"), 1);
     });

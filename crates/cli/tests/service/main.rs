@@ -34,6 +34,7 @@ mod restoring;
 mod roots_on_hosts;
 mod shared_state;
 mod standby;
+mod standing;
 mod submit;
 mod support;
 mod teams;

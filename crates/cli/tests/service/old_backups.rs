@@ -70,12 +70,10 @@ fn a_root_whose_folder_is_replaced_does_nothing_more() {
     let mut service = Service::new(&[]);
     let id = service.submit_cleaning("a", &[]);
     service.kill();
-    let path = service.run_path(&id, "root.lock");
-    let lock = std::fs::File::open(&path).unwrap();
-    service.write("copy", "");
-    std::fs::rename(service.path("copy"), path).unwrap();
-    service.release("a");
+    let lock = std::fs::File::open(service.run_path(&id, "root.lock")).unwrap();
+    service.shell("mv .offshoot/service/runs old; until cp -aT old .offshoot/service/runs; do :; done");
     eventually("the root to end", || lock.try_lock().ok());
+    service.release("a");
     assert_eq!(service.read("a.out"), "");
 }
 

@@ -85,14 +85,14 @@ fn a_follower_fails_if_a_restored_run_prints_other_bytes() {
     for (first, code) in [("one\n", 0), ("uno\n", 1)] {
         let (mut service, id) = with_run(&["--concurrency=0"]);
         service.kill();
-        service.shell("cp -a .offshoot backup");
+        service.shell(crate::standing::TAKE_SNAPSHOT);
         service.start(&[]);
         let mut follower = submit(&service, &["--wait"]);
         eventually("the first line", || (service.read("printed") == "one\n").then_some(()));
         service.kill();
         give_second(&service, "two");
         service.await_root_end(&id);
-        service.shell("mv .offshoot lost; cp -a backup .offshoot");
+        service.shell("mv .offshoot lost; mv backup .offshoot");
         service.write("first", first);
         give_second(&service, "two");
         service.start(&[]);

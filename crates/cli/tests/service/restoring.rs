@@ -58,7 +58,9 @@ fn once_command_is_not_repeated_after(restore: &str) {
         service.shell(script);
         service.start(&[]);
         service.expect(&id, status);
-        service.await_root_end(&id);
+        if status == "succeeded" {
+            service.await_root_end(&id);
+        }
     }
     assert_contains(service.command(&["submit", "--resume", &id, "--wait"], 1).1, "is a copy or was restored");
     assert_eq!(service.read("deployed"), "\n");
@@ -359,9 +361,10 @@ fn a_groups_run_with_approvals_is_held_back_once_for_each_copy() {
         await_waiting(&service, &id)["waits_for"].as_str()?.contains("second").then_some(())
     });
     copy(&mut service);
-    service.command(&["submit", "--approve", &id, "--approval=second"], 0);
     service.expect(&id, "failed");
-    service.command(&["submit", "--resume", &id, "--wait"], 0);
+    service.command(&["submit", "--resume", &id], 0);
+    await_waiting(&service, &id);
+    service.command(&["submit", "--approve", &id, "--approval=second", "--wait"], 0);
 }
 
 #[test]

@@ -230,6 +230,13 @@ pub fn inherited(has_image: bool) -> impl Iterator<Item = (String, std::ffi::OsS
     })
 }
 
+/// What lets a command's target refuse a repeat, or a run that is out of date. A worker serves many steps.
+fn identifying(spec: &offshoot_graph::CommandSpec, step: usize) -> impl Iterator<Item = (Bytes, Bytes)> {
+    let id = (!spec.worker).then(|| ("OFFSHOOT_STEP_ID", format!("{:032x}", spec.step_id.wrapping_add(step as u128))));
+    let fence = spec.fence.map(|number| ("OFFSHOOT_FENCE", number.to_string()));
+    id.into_iter().chain(fence).map(|(name, value)| (name.into(), value.into()))
+}
+
 fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
     let (container, added) = (folder.container.get(), std::env::var(ADDED_ENV_VARIABLE).ok());
     // The machine's numbers for them then mean nothing.
@@ -257,7 +264,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     });
     let own = own.chain(call_pipe);
     let given = attempt.spec.env_of(step).into_iter().map(|(name, value)| (name.into(), value));
-    let env = Vec::from_iter(inherited.chain(own).chain(given));
+    let env = Vec::from_iter(inherited.chain(own).chain(identifying(&attempt.spec, step)).chain(given));
     let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.
     let program = match argv[0].contains(&b'/') {

@@ -51,6 +51,7 @@ mod staging;
 mod stalls;
 mod stamping;
 mod status;
+mod step_ids;
 mod tokens;
 mod trimming;
 mod turns;
@@ -134,6 +135,7 @@ pub(crate) struct Execution {
     limits: Limits,
     /// Whether every `on` is ignored.
     single: bool,
+    step_ids: step_ids::StepIds,
     registry: Registry,
     scratch: Arc<std::path::Path>,
     now: Time,
@@ -216,6 +218,7 @@ impl Execution {
             checkpoints,
             // Its pieces are mostly in the buffer too. At the least memory this comes to 1 MiB.
             hash_backlog: crate::io::HashBacklog::new(8 * setup.settings.limits.chunk_bytes_max),
+            step_ids: step_ids::StepIds::new(&setup.settings),
             limits: setup.settings.limits,
             single: setup.settings.single,
             registry: setup.registry,

@@ -28,6 +28,10 @@ pub struct Settings {
     pub again: Vec<String>,
     /// The journal is from a copy of the run's state, so any of those commands may have started without its knowledge.
     pub is_state_a_copy: bool,
+    /// Makes the ids of this run's steps differ from any other's.
+    pub step_seed: [u8; 32],
+    /// The run's number in its group.
+    pub fence: Option<u64>,
     /// Tells one request to run or resume from the next, if a service may start several roots for it. Failures under
     /// `keep_going` stand until it changes.
     pub request: Option<u64>,

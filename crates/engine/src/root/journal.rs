@@ -1,5 +1,6 @@
 //! Carries out the core's journal orders in order, on a thread of its own.
 
+use super::standing::exit_if_displaced;
 use crate::intermittent::Receiver;
 use offshoot_core::{Ack, Input, JournalOrder, Record};
 use offshoot_storage::Store;
@@ -17,7 +18,8 @@ struct Group {
     printing: Vec<u64>,
     record: Vec<u8>,
     acks: Vec<Ack>,
-    has_claim: bool,
+    /// Those that let a `once` or `live` command start, and have a record of that.
+    claims: Vec<u64>,
     seals: bool,
     has_plain_records: bool,
     is_revocable: bool,
@@ -27,15 +29,18 @@ struct Group {
 /// a commit rests only on those that were answered. So after one has failed, others still save what a `once` or `live`
 /// command has given.
 /// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health if the run has succeeded.
+/// `before_claim` may give a refusal for the `once` or `live` commands that are about to start.
 pub async fn write(
     store: &Store,
     mut orders: Receiver<JournalOrder>,
     answer: impl Fn(Vec<Input>) + Clone + Send + 'static,
     conclude: impl Fn(u64, Option<Result<(), Fault>>),
     before_commit: impl Fn() -> Result<(), Fault>,
+    before_claim: impl Fn() -> Result<Option<Fault>, Fault>,
 ) {
     let (mut health, mut next): (Result<(), Fault>, _) = (Ok(()), None);
     let (mut has_claimed, mut saves_on, mut may_be_revoked) = (false, false, false);
+    let mut may_restart = false;
     while let Some(order) = if next.is_some() { next.take() } else { orders.next().await } {
         let (mut group, mut salvaged) = (Group::default(), None);
         health = match order {
@@ -55,35 +60,46 @@ pub async fn write(
             JournalOrder::SaveLastOutput(is_due) => {
                 store.save_last_output(is_due);
                 // The claim of a command with `restart` has no record, and comes with this order instead.
-                has_claimed = true;
+                (has_claimed, may_restart) = (true, true);
                 continue;
             }
             JournalOrder::Seal => health.and_then(|()| store.seal()),
             JournalOrder::Conclude { id, succeeded } => {
+                exit_if_displaced(store);
                 conclude(id, succeeded.then(|| health.clone()));
                 continue;
             }
             commit @ JournalOrder::Commit { .. } => {
+                let restart = std::mem::take(&mut may_restart).then(|| bare_id(&commit)).flatten();
                 next = group.gather([commit].into_iter().chain(orders.queue.try_iter()), health.is_ok());
                 let acks: Vec<_> = group.acks.iter().map(|ack| &ack.state[..]).collect();
                 group.acks.iter().for_each(|ack| store.note_sink(&ack.sink));
-                let is_revocable = group.is_revocable;
-                offshoot_run::tenancy::exit_if_over();
+                let (is_revocable, has_claim) = (group.is_revocable, !group.claims.is_empty());
+                exit_if_displaced(store);
+                group.claims.extend(restart);
+                let is_asked = health.is_ok() && !group.claims.is_empty();
+                let standing = if is_asked { before_claim() } else { Ok(None) };
+                if let Ok(Some(refusal)) = &standing {
+                    group.ids.retain(|id| !group.claims.contains(id));
+                    answer(
+                        group.claims.iter().map(|&id| Input::Journalled { id, result: Err(refusal.clone()) }).collect(),
+                    );
+                }
                 if health.is_ok() {
-                    let ready = match (group.seals, group.has_claim) {
+                    let ready = standing.and_then(|_| match (group.seals, has_claim) {
                         (true, _) => store.seal(),
                         (false, true) => store.outdate_copies(),
                         (false, false) => Ok(()),
-                    };
+                    });
                     let covers_work = !acks.is_empty() || !offshoot_core::is_lease(&group.record);
                     let ready = ready.and_then(|()| if covers_work { before_commit() } else { Ok(()) });
                     let result = ready.and_then(|()| store.commit(&group.record, &acks));
                     store.when_printed(|_| super::reporting::note_growth());
-                    has_claimed |= group.has_claim;
+                    has_claimed |= has_claim;
                     (saves_on, may_be_revoked) = (result.is_err(), is_revocable);
                     result
                 } else {
-                    let is_safe = saves_on && has_claimed && !group.has_claim && !is_revocable;
+                    let is_safe = saves_on && has_claimed && !has_claim && !is_revocable;
                     let is_stored = acks.iter().all(|ack| Store::is_stored_stream(ack));
                     salvaged = match may_be_revoked {
                         false => is_safe.then(|| store.commit(&group.record, &acks)),
@@ -102,9 +118,16 @@ pub async fn write(
             let result = salvaged.unwrap_or_else(|| health.clone());
             answer(group.ids.into_iter().map(|id| Input::Journalled { id, result: result.clone() }).collect());
         } else if let Err(fault) = &health {
+            exit_if_displaced(store);
             answer(vec![Input::Fault(fault.clone())]);
         }
     }
+}
+
+/// That of a commit which only waits for all before it to be durable.
+fn bare_id(order: &JournalOrder) -> Option<u64> {
+    let JournalOrder::Commit { id, record, acks } = order else { return None };
+    (record.is_empty() && acks.is_empty()).then_some(*id)
 }
 
 impl Group {
@@ -132,7 +155,7 @@ impl Group {
                 JournalOrder::Commit { id, record, acks } if !(self.has_plain_records && is_revocable(&acks)) => {
                     self.ids.push(id);
                     self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(&ack.state)).then_some(id));
-                    self.has_claim |= acks.is_empty() && offshoot_core::is_claim(&record);
+                    self.claims.extend((acks.is_empty() && offshoot_core::is_claim(&record)).then_some(id));
                     self.is_revocable |= is_revocable(&acks);
                     self.record.extend(record);
                     self.acks.extend(acks);
@@ -170,6 +193,7 @@ mod tests {
             move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
             |_, _| (),
             || Ok(()),
+            || Ok(None),
         )
         .now_or_never()
         .unwrap();

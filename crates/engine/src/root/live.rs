@@ -7,6 +7,7 @@ use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
 use super::records::Records;
 use super::reporting::{self, Notice, Outbox, Report};
+use super::standing::{self, Standing};
 use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
@@ -47,6 +48,7 @@ pub struct Live {
     term: Option<Term>,
     writers: Writers,
     ownership: Watch,
+    standing: Standing,
     leases: LeaseThread,
     secrets: Vec<bytes::Bytes>,
     is_served: bool,
@@ -82,13 +84,14 @@ impl Live {
         root.store.set_source_starts(offshoot_lang::source_starts(&program, &arguments));
         root.store.check_commits_out_in(folder.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
-        if has_command_with(&program, &[CommandOption::Once, CommandOption::Live])
+        let has_effects = has_effects(&program);
+        if has_effects
             || offshoot_storage::PipeReader::of(&program, None).exists
             || launch.cache.reuses.is_some()
             // An earlier root may have left frozen commands.
             || (incarnation > 1 && !matches!(launch.orchestrator, Orchestrator::Local(_)))
         {
-            let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy());
+            let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy(has_effects));
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
         }
 
@@ -211,10 +214,18 @@ impl Live {
         let earlier = Totals::of_state(&root.state).map_err(cannot("read the run's events"))?;
         let reports_to = launch.outbox.as_ref().map(|_| root.place.to_string_lossy().into_owned());
         let numbering = log_writer.numbering.clone();
+        let standing = Standing::new(launch.group, root.reception.clone());
+        if launch.is_served && launch.bulletin.is_none() {
+            let store = root.store();
+            root.repeat(standing::LOOK_PERIOD, move || {
+                standing::exit_if_displaced(&store);
+                Some(standing::LOOK_PERIOD)
+            });
+        }
         let (writers, journal, log) = Writers::start(
             root,
             &driver,
-            (&ownership, &interruption),
+            (&ownership, &interruption, standing.clone()),
             [events].into_iter().chain(events_copy).collect(),
             log_writer,
             launch.echo,
@@ -253,6 +264,7 @@ impl Live {
                 term: launch.term,
                 writers,
                 ownership,
+                standing,
                 leases,
                 secrets,
                 is_served: launch.is_served,
@@ -277,6 +289,7 @@ impl Live {
             term,
             writers,
             ownership,
+            standing,
             leases: _leases,
             secrets,
             is_served,
@@ -293,6 +306,7 @@ impl Live {
         let recording = root.process.runtime().spawn(earlier.keep_recording(driver.clone(), root.events.clone()));
         let (ending, Wiring { core, network, runner, root: ports, .. }) = driver.run(wiring);
         recording.abort();
+        standing::exit_if_displaced(&root.store);
         let own = if let Ending::Finish(outcome) = ending { Some(outcome) } else { None };
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
@@ -301,6 +315,7 @@ impl Live {
         let outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
         let engine_seconds = core.engine_seconds(offshoot_os::now());
         let (mut outcome, added_engine_seconds) = earlier.complete(Outcome { engine_seconds, ..outcome });
+        standing.explain(&mut outcome);
         if let Some(loss) = loss {
             reporting::fall_silent(loss == Loss::Replaced);
         }
@@ -396,7 +411,7 @@ impl Writers {
     fn start(
         root: &Root,
         driver: &Driver,
-        (ownership, interruption): (&Watch, &Interruption),
+        (ownership, interruption, standing): (&Watch, &Interruption, Standing),
         files: Vec<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
@@ -415,7 +430,8 @@ impl Writers {
         let journal = spawn("journal", driver, |driver| async move {
             let answering = driver.clone();
             let conclude = |id, health| conclude(&driver, &store, (&ownership, &interruption), id, health);
-            journal::write(&store, order_queue, move |inputs| answering.hand_in(inputs), conclude, report).await;
+            let answer = move |inputs| answering.hand_in(inputs);
+            journal::write(&store, order_queue, answer, conclude, report, || standing.check()).await;
         })?;
         let log = spawn("log", driver, |driver| async move {
             let saved = |ids: Vec<u64>, place| {
@@ -487,6 +503,10 @@ fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), String> {
         }
     };
     mark().map_err(cannot("write in the state folder"))
+}
+
+pub fn has_effects(program: &Program) -> bool {
+    has_command_with(program, &[CommandOption::Once, CommandOption::Live])
 }
 
 fn has_command_with(program: &Program, options: &[CommandOption]) -> bool {

@@ -17,6 +17,7 @@ mod reopening;
 pub mod reporting;
 mod rolling;
 mod scratch;
+mod standing;
 
 pub use ownership::REPLACED;
 pub use ports::Ports;
@@ -127,6 +128,7 @@ pub struct Launch {
     /// Where that keeps its events and its `stderr`.
     pub service_folder: Option<PathBuf>,
     pub term: Option<Term>,
+    pub group: Option<offshoot_run::group::Place>,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
     /// Where its replica says which runs are being taken over.
@@ -283,6 +285,7 @@ impl Root {
     pub fn create(
         state: &Path,
         record: &Record,
+        program: &Program,
         term: Option<&Term>,
         timeout: Option<Duration>,
     ) -> Result<Self, String> {
@@ -291,7 +294,15 @@ impl Root {
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store = within(timeout, || {
             let Some(term) = term.cloned() else {
-                return Store::create(state, &encoded, base, observer(events.clone())).map_err(|it| it.to_string());
+                let create = || {
+                    let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()))?;
+                    // A later root would take a state that was saved without its seal for a copy.
+                    if store.can_be_taken_over() && live::has_effects(program) {
+                        store.seal()?;
+                    }
+                    store.begin_saving().map(|()| store)
+                };
+                return create().map_err(|it: offshoot_storage::Error| it.to_string());
             };
             let begun = process.runtime().spawn_blocking(move || term.begin());
             let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));

@@ -105,6 +105,12 @@ macro_rules! options {
             /// Its nearest `on` asks for some.
             #[serde(skip)]
             pub has_gpus: bool,
+            /// The same in every attempt, and different for each step and item of each run.
+            #[serde(skip)]
+            pub step_id: u128,
+            /// Its run's number in its group.
+            #[serde(skip)]
+            pub fence: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
             pub image: Option<crate::Image>,
             /// If it is `live`: what its earlier attempts have given.

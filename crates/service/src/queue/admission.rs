@@ -3,7 +3,7 @@
 use super::{Queue, local_paths};
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
-use offshoot_graph::{CommandOption, Op, Program, Release, Value};
+use offshoot_graph::{Program, Release, Value};
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -37,16 +37,6 @@ fn check_movable(submission: &Submission, program: &Program, arguments: &[Value]
     paths.find_map(|path| offshoot_storage::objection_to(&path, shared)).map_or(Ok(()), |why| Err(Error::Invalid(why)))
 }
 
-/// For a run that was accepted without replicas. In doubt, it does.
-pub fn needs_this_machine(submission: &Submission, release: Release, queue: &Queue) -> bool {
-    let check = || {
-        let program = compile(submission, release, &queue.registry)?;
-        let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
-        check_movable(submission, &program, &arguments, &queue.options.shared_path)
-    };
-    check().is_err()
-}
-
 /// Whether it shows no path beyond its own folder, and has brought all its secrets.
 pub fn is_self_contained(submission: &Submission, release: Release, registry: &Registry) -> bool {
     let check = || {
@@ -56,12 +46,6 @@ pub fn is_self_contained(submission: &Submission, release: Release, registry: &R
         check_movable(submission, &program, &arguments, &[]).map(|()| are_sent)
     };
     check().unwrap_or(false)
-}
-
-/// Whether it has a `once` or `live` command.
-pub fn has_effects(program: &Program) -> bool {
-    let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
-    ops.any(|op| matches!(op, Op::Command(it) if it.has(CommandOption::Once) || it.has(CommandOption::Live)))
 }
 
 fn check_names(

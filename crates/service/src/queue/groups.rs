@@ -1,17 +1,60 @@
 //! A group's runs run one at a time, in the order of their submission. Each team has its own groups.
 //!
 //! Only the oldest open run of a group may start. As it does, every older one is marked as superseded, and can never be
-//! open again. So no run of a group starts after a later one has.
+//! open again. So no run of a group starts after a later one has. That holds without the database too, through
+//! the group's [note](offshoot_run::group).
 
 use super::database::{Db, values};
 use super::rows::{self, Cancel, Row};
 use crate::model::Run;
-use crate::{Error, Result};
+use crate::{Error, Result, ServeOptions, blocking};
+use offshoot_run::group::{Member, Note, Place};
 
 /// A condition on the row `candidate`.
 pub const IS_FIRST: &str = "(candidate.group_name IS NULL OR NOT EXISTS (SELECT 1 FROM runs WHERE team = candidate.team
     AND group_name = candidate.group_name AND finished_at IS NULL AND number < candidate.number))";
 const IS_OLDER: &str = "team = ?1 AND group_name = ?2 AND number < ?3";
+
+/// A number is a time in microseconds, so that it rises even after all that recorded the last one has been rolled back.
+pub fn number_at(seconds: f64) -> u64 {
+    (seconds * 1e6).round() as u64
+}
+
+/// It also rises if the clock goes back. `noted` is the latest in the group's note.
+pub fn next_number(db: &dyn Db, team: &str, group: &str, noted: u64, now: f64) -> Result<u64> {
+    let sql = "SELECT * FROM runs WHERE team = ?1 AND group_name = ?2 AND superseded_by IS NULL
+        ORDER BY number DESC LIMIT 1";
+    let last = rows::all(db, sql, values![team, group])?.pop().map_or(0, |row| row.group_number);
+    Ok(number_at(now).max(last.max(noted) + 1))
+}
+
+pub fn hash(team: &str, group: &str) -> blake3::Hash {
+    blake3::hash(format!("{team}\n{group}").as_bytes())
+}
+
+/// It lies beside the states.
+pub fn note(options: &ServeOptions, team: &str, group: &str) -> Note {
+    let in_bucket = |prefix| Note(format!("{prefix}/.offshoot/groups-2/{}", hash(team, group)));
+    options.state.as_ref().map_or_else(|| local_note(options, team, group), in_bucket)
+}
+
+pub fn local_note(options: &ServeOptions, team: &str, group: &str) -> Note {
+    Note(options.data.join("groups").join(hash(team, group).to_string()).to_string_lossy().into())
+}
+
+pub fn place(options: &ServeOptions, Row { run, group_number, .. }: &Row) -> Option<Place> {
+    let (group, member) = (run.group.clone()?, Member { number: *group_number, id: run.id.clone() });
+    Some(Place { note: note(options, &run.team, &group), group, member })
+}
+
+pub async fn with_note<T: Send + 'static>(
+    note: &Note,
+    call: impl FnOnce(&Note) -> std::io::Result<T> + Send + 'static,
+) -> Result<T> {
+    let note = note.clone();
+    let unavailable = |error| Error::Unavailable(format!("cannot use the note of a run's group: {error}"));
+    blocking(move || call(&note).map_err(unavailable)).await
+}
 
 /// The id of the group's oldest open run.
 pub fn first(db: &dyn Db, team: &str, group: &str) -> Result<Option<String>> {
@@ -41,26 +84,6 @@ pub fn cancelled_by(db: &dyn Db, run: &Run) -> Result<Vec<Row>> {
     rows::all(db, sql, values![run.id, run.submitted_at])
 }
 
-/// Gives a run that has come back after a restore a supervisor at once, if a later one of its group is now ahead of it. Any
-/// root that it has may finish, since the later one waits for that. Then comes [`cancel_if_overtaken`].
-pub fn dequeue_if_overtaken(db: &dyn Db, replica: &str, row: &Row) -> Result<Option<(Row, Cancel)>> {
-    let Row { run, number, .. } = row;
-    let sql = format!(
-        "SELECT id FROM runs WHERE {IS_OLDER} AND submitted_at > ?4 AND (turns > 0 OR finished_at IS NULL) LIMIT 1"
-    );
-    let Some(later) = db.column::<String>(&sql, values![run.team, run.group, number, run.submitted_at])?.pop() else {
-        return Ok(None);
-    };
-    db.execute("UPDATE runs SET superseded_by = ?2 WHERE id = ?1", values![run.id, later])?;
-    rows::dequeue(db, replica, row, false).map(Some)
-}
-
-pub fn cancel_if_overtaken(db: &dyn Db, row: &Row) -> Result {
-    let sql = "UPDATE runs SET cancelling = TRUE WHERE id = ?1 AND status = 'running'
-        AND EXISTS (SELECT 1 FROM runs AS other WHERE other.id = runs.superseded_by AND other.number < runs.number)";
-    db.execute(sql, values![row.run.id])
-}
-
 pub fn check_not_superseded(run: &Run) -> Result {
     let Some((later, group)) = run.superseded_by.as_ref().zip(run.group.as_ref()) else { return Ok(()) };
     Err(Error::Conflict(format!(
@@ -76,9 +99,9 @@ pub fn check_take_over(db: &dyn Db, state_url: &str) -> Result {
     })
 }
 
-/// Cancels a run that finds that a later one has started, unless only a change of the database's clock makes that look later.
+/// Cancels a run that finds a later one in its group's note.
 pub fn yield_to(db: &dyn Db, row: &Row, later: &str) -> Result {
-    let sql = "UPDATE runs SET cancelling = TRUE, superseded_by = ?2 WHERE id = ?1 AND status = 'running'
-        AND NOT EXISTS (SELECT 1 FROM runs AS other WHERE other.id = ?2 AND other.number < runs.number)";
+    let sql = "UPDATE runs SET cancelling = TRUE, superseded_by = coalesce(superseded_by, ?2)
+        WHERE id = ?1 AND status = 'running'";
     db.execute(sql, values![row.run.id, later])
 }

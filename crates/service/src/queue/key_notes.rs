@@ -1,11 +1,10 @@
 //! Notes in the replicas' bucket that lead from an idempotency key to its run's id, and so to its state. Every call
 //! blocks.
 //!
-//! A database that is restored forgets later runs. A repeat then makes the row again under the same id, and the state
-//! says whether the run has begun or ended. A note is written before its row, and removed before it too.
+//! A database that is restored forgets later runs. A repeat of such a run's request is then refused, and starts no
+//! second run. A note is written before its row, and removed before it too.
 
 use super::rows::Key;
-use crate::model::Submission;
 use crate::{Error, Result, ServeOptions};
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
@@ -18,8 +17,6 @@ pub struct KeyNote {
 struct Content {
     id: String,
     digest: String,
-    /// A submission with nothing but the run's upload. Release 0.3.0 noted none.
-    upload: Option<Submission>,
 }
 
 impl KeyNote {
@@ -28,17 +25,12 @@ impl KeyNote {
         Some(Self { url: format!("{}/.offshoot/keys/{}", options.shared_state()?, key?.hash()) })
     }
 
-    /// Names the key's run unless it has one, and gives whichever was named first, with its upload.
-    pub fn propose(
-        &self,
-        id: String,
-        digest: &str,
-        upload: Option<Submission>,
-    ) -> Result<(String, Option<Submission>)> {
-        let content = serde_json::to_vec(&Content { id, digest: digest.into(), upload }).expect("a note is plain data");
+    /// Names the key's run unless it has one, and gives whichever was named first.
+    pub fn propose(&self, id: String, digest: &str) -> Result<String> {
+        let content = serde_json::to_vec(&Content { id, digest: digest.into() }).expect("a note is plain data");
         notes::write_if_new(&self.url, content).map_err(unavailable)?;
         let first = self.read()?.ok_or_else(|| unavailable("it has just been removed"))?;
-        if first.digest == digest { Ok((first.id, first.upload)) } else { Err(Key::conflict(&first.id)) }
+        if first.digest == digest { Ok(first.id) } else { Err(Key::conflict(&first.id)) }
     }
 
     /// Frees the key, unless a later run has it.

@@ -57,6 +57,7 @@ use database::{Database, Db};
 use key_notes::KeyNote;
 use offshoot_core::Status;
 use offshoot_graph::Release;
+use offshoot_run::group::{Note, Place};
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
 use rows::{Cancel, NewRun, Row};
@@ -94,6 +95,8 @@ pub struct Queue {
     lookups: lookups::Lookups,
     /// This start's name in the database. It is empty if there are no replicas, so that the next start has its claims.
     replica: String,
+    /// If there are none.
+    seal: Option<seal::Seal>,
     keys: Arc<Keys>,
     supervisors: Supervisors,
     engines: Engines,
@@ -125,6 +128,10 @@ impl Request {
         if let Self::Submit(submission) = self { Some(submission.upload_alone()) } else { None }
     }
 
+    fn supersedes(&self) -> bool {
+        matches!(self, Self::Submit(submission) if submission.supersede)
+    }
+
     fn digest(&self) -> String {
         match self {
             Self::Submit(submission) => submission.digest(),
@@ -145,14 +152,18 @@ impl Queue {
         let keys = Arc::new(blocking(move || Keys::load(&settings)).await?);
         // In this order, so that a wrong URL leaves an earlier release's queue as it was.
         let database = opening::open(&options, &keys, changes.clone()).await?;
-        let (earlier, home) = opening::open_earlier(&options, &keys).await?.unzip();
-        let home = home.unwrap_or_default();
+        let earlier = opening::open_earlier(&options, &keys).await?;
+        let (replica, seal) = match options.database {
+            Some(_) => (random_hex(ID_BYTES)?, None),
+            None => (String::new(), Some(seal::Seal::open(&options.data, &database).await?)),
+        };
         let queue = Arc::new(Self {
             metrics: Metrics::new(),
             database,
             lookups: Default::default(),
             changes,
-            replica: if options.database.is_some() { home.clone() + &random_hex(ID_BYTES)? } else { String::new() },
+            replica,
+            seal,
             keys,
             supervisors: Supervisors::default(),
             engines: Engines::start(&options).await?,
@@ -171,11 +182,7 @@ impl Queue {
             adopting: Arc::default(),
         });
         if let Some(earlier) = earlier {
-            if earlier.read(|db| opening::setting(db, moving::MOVED)).await?.is_none() {
-                queue.keep_default_tokens_apart()?;
-                queue.take_names_from(&earlier).await?;
-            }
-            moving::move_queue(&queue, earlier, &home).await?;
+            moving::move_queue(&queue, earlier).await?;
         }
         if queue.is_shared() {
             replicas::join(&queue).await?;
@@ -208,6 +215,11 @@ impl Queue {
     /// Whether the database is one that other replicas may use.
     pub fn is_shared(&self) -> bool {
         self.options.database.is_some()
+    }
+
+    /// Call it before a root starts, and before a cancel or an answer is confirmed.
+    async fn outdate_backups(&self) -> Result {
+        if let Some(seal) = &self.seal { seal.renew(&self.database).await } else { Ok(()) }
     }
 
     async fn keep_dispatching(self: Arc<Self>) {
@@ -287,53 +299,44 @@ impl Queue {
             move |db: &dyn Db| rows::repeat(db, key.as_ref(), &digest)
         };
         if let Some(row) = self.database.read(repeat).await? {
-            return Ok((self.answer_repeat(row, request.upload()).await?, false));
+            return Ok((self.answer_repeat(row, request.upload(), request.supersedes()).await?, false));
         }
         if let Request::Submit(submission) = &request {
             self.check_reuse(submission, &owner.team).await?;
         }
         let request = Arc::new(request);
         let (queue, checked, team) = (self.clone(), request.clone(), owner.team.clone());
-        let has_effects = blocking(move || match &*checked {
-            Request::Submit(submission) => Ok(admission::has_effects(&admission::check(submission, &team, &queue)?)),
+        blocking(move || match &*checked {
+            Request::Submit(submission) => admission::check(submission, &team, &queue).map(drop),
             Request::TakeOver(TakeOver { state }) => {
                 holds_run(state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
                 let noted = Term::last(state.trim_end_matches('/'))
                     .and_then(|last| last.iter().try_for_each(Term::note_queued_elsewhere));
-                noted.map(|()| false).map_err(Error::cannot("tell the run's last service"))
+                noted.map_err(Error::cannot("tell the run's last service"))
             }
         })
         .await?;
-        let upload = request.upload();
-        let (id, is_fresh) = self.choose_id(key.as_ref(), &digest, &owner.team, upload.clone()).await?;
+        let (upload, supersedes) = (request.upload(), request.supersedes());
+        let (id, refusal) = self.choose_id(key.as_ref(), &digest, &owner.team).await?;
         let (mut new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
-        if new.group.is_some() && !is_fresh {
-            new.first_submitted_at = self.noted_place(&id).await?;
-        }
-        if !is_fresh {
-            new.last_queued_at = self.queued_at_of_noted_cancel(&id).await?;
-        }
-        let (replica, is_back) = (self.replica.clone(), new.first_submitted_at.is_some());
-        let supersedes = matches!(&*request, Request::Submit(it) if it.supersede);
         drop(request);
-        self.note_parts(&id, &new.parts).await?;
-        // The store knows whether a run with its state there has begun.
-        let seal = ((has_effects || new.group.is_some()) && new.state_url.is_none())
-            .then(|| seal::path(&self.options.data, &id));
+        if let Some(group) = &new.group {
+            let members =
+                groups::with_note(&groups::note(&self.options, &new.owner.team, group), Note::members).await?;
+            new.noted_number = members.last().map_or(0, |latest| latest.number);
+        }
+        if refusal.is_none() {
+            self.note_parts(&id, &new.parts).await?;
+        }
+        let replica = self.replica.clone();
         // A run that can start at once then takes the replicas' common lock only once.
         let may_start = self.is_shared() && !self.has_backlog.load(Ordering::Relaxed) && !self.room.is_full().await;
         let claimer = may_start.then(|| self.clone());
         let insert = move |db: &dyn Db, _: &str| {
             let (row, is_new) = rows::insert(db, new, queued_max)?;
-            if let Some(seal) = seal.filter(|_| is_new) {
-                seal::make(&seal).map_err(Error::cannot_write("seal the run"))?;
-            }
-            let overtaken =
-                (is_new && is_back).then(|| groups::dequeue_if_overtaken(db, &replica, &row)).transpose()?;
-            let cancelled = match overtaken.flatten() {
-                None if is_new && supersedes => groups::cancel_older(db, &replica, &row)?,
-                overtaken => Vec::from_iter(overtaken),
-            };
+            // Only now, since a request with the same key may just have been accepted.
+            refusal.filter(|_| is_new).map_or(Ok(()), Err)?;
+            let cancelled = if is_new && supersedes { groups::cancel_older(db, &replica, &row)? } else { Vec::new() };
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
             let superseded =
@@ -345,16 +348,25 @@ impl Queue {
             self.try_to_note_cancel(&row).await?;
         }
         if !is_new {
-            return Ok((self.answer_repeat(row, upload).await?, false));
+            return Ok((self.answer_repeat(row, upload, supersedes).await?, false));
         }
         self.metrics.accepted.inc();
         self.note_place(&row.run).await?;
+        if supersedes {
+            self.note_supersession(&row).await?;
+        }
         Ok((self.located(row).run, true))
     }
 
+    /// From then on, no earlier run of its group starts a root, or a `once` or `live` command.
+    async fn note_supersession(&self, row: &Row) -> Result {
+        let Some(Place { note, member, .. }) = groups::place(&self.options, row) else { return Ok(()) };
+        groups::with_note(&note, move |note| note.add(&member)).await
+    }
+
     /// The earlier request may have failed before all that confirms a run was done.
-    async fn answer_repeat(self: &Arc<Self>, row: Row, upload: Option<Submission>) -> Result<Run> {
-        let Row { run, edition, .. } = self.located(row);
+    async fn answer_repeat(self: &Arc<Self>, row: Row, upload: Option<Submission>, supersedes: bool) -> Result<Run> {
+        let Row { run, edition, .. } = self.located(row.clone());
         if let Some((earlier, new)) = self.submission(&run.id).await?.zip(upload) {
             self.check_same_upload(run.clone(), edition, earlier, new).await?;
         }
@@ -369,34 +381,29 @@ impl Queue {
             }
             self.note_place(&run).await?;
         }
+        if supersedes {
+            self.note_supersession(&row).await?;
+        }
         Ok(run)
     }
 
-    /// A new one, unless the key is that of a run which the database has forgotten. Says whether it is new.
-    async fn choose_id(
-        self: &Arc<Self>,
-        key: Option<&Key>,
-        digest: &str,
-        team: &str,
-        upload: Option<Submission>,
-    ) -> Result<(String, bool)> {
+    /// A new one, unless an earlier request had the key. It comes with a refusal if the database should know that run.
+    async fn choose_id(&self, key: Option<&Key>, digest: &str, team: &str) -> Result<(String, Option<Error>)> {
         let fresh = random_hex(ID_BYTES)?;
         self.new_ids.add(&fresh);
-        let Some(note) = KeyNote::of(&self.options, key) else { return Ok((fresh, true)) };
+        let Some(note) = KeyNote::of(&self.options, key) else { return Ok((fresh, None)) };
         let (digest, asker, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
         // So that a full queue leaves no note.
         self.database.read(move |db| shares::check_room(db, &asker, queued_max)).await?;
-        let (proposed, noted) = (fresh.clone(), upload.clone());
-        let (id, earlier) = blocking(move || note.propose(proposed, &digest, noted)).await?;
-        if let Some((earlier, mut new)) = earlier.zip(upload) {
-            // A forgotten run comes back with this upload.
-            new.origin.takes_any_upload = false;
-            let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
-            let run = Run { id: id.clone(), team: team.into(), state, ..Run::default() };
-            self.check_same_upload(run, Release::CURRENT, earlier, new).await?;
-        }
-        let is_fresh = id == fresh;
-        Ok((id, is_fresh))
+        let proposed = fresh.clone();
+        let id = blocking(move || note.propose(proposed, &digest)).await?;
+        let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
+        let refusal = Error::Conflict(format!(
+            "this idempotency key is that of run {id}, which a restore of the database has forgotten. Whatever it has done \
+             is in `{state}`. To run it again, give another key"
+        ));
+        let is_forgotten = id != fresh && self.has_left_trace(&id, state).await?;
+        Ok((id, is_forgotten.then_some(refusal)))
     }
 
     fn describe(
@@ -434,8 +441,7 @@ impl Queue {
             parts,
             priority,
             group,
-            first_submitted_at: None,
-            last_queued_at: None,
+            noted_number: 0,
         })
     }
 
@@ -460,6 +466,9 @@ impl Queue {
         };
         let row = self.change_and_follow_up(id, cancel).await?;
         let is_cancelled = row.run.cancelling || row.run.status == RunStatus::Ended(Status::Cancelled);
+        if is_cancelled {
+            self.outdate_backups().await?;
+        }
         if is_cancelled && Some(Stage::of(&row)) != noted {
             self.note_cancel(&row).await?;
         }

@@ -47,14 +47,16 @@ pub async fn open(options: &ServeOptions, keys: &Arc<Keys>, changes: Signals<Str
     Ok(database)
 }
 
-/// The queue that a replica's data folder had before, and a name for that folder.
-pub async fn open_earlier(options: &ServeOptions, keys: &Arc<Keys>) -> Result<Option<(Database, String)>> {
-    if options.database.is_none() || !options.data.join(SQLITE_FILE).exists() {
+pub fn has_sqlite(options: &ServeOptions) -> bool {
+    options.data.join(SQLITE_FILE).exists()
+}
+
+/// The queue that a replica's data folder had before. It may yet have to serve without the replicas' key.
+pub async fn open_earlier(options: &ServeOptions, keys: &Arc<Keys>) -> Result<Option<Database>> {
+    if options.database.is_none() || !has_sqlite(options) {
         return Ok(None);
     }
-    let (database, new) = (open_sqlite(options, keys.clone()).await?, crate::random_hex(super::ID_BYTES)?);
-    let home = database.write(move |db| first(db, "home", &new)).await?;
-    Ok(Some((database, home)))
+    open_sqlite(options, Keys::of_folder(options)?.map_or_else(|| keys.clone(), Arc::new)).await.map(Some)
 }
 
 async fn open_sqlite(options: &ServeOptions, keys: Arc<Keys>) -> Result<Database> {

@@ -109,7 +109,7 @@ async fn fate(queue: Arc<Queue>, row: Row) -> Option<Fate> {
         if !row.is_kept_until_fetched() && has_own_folder && may_have_unfetched_outputs(&row, &folder, is_shared)? {
             return Ok(Some(Fate::KeepUntilFetched(row)));
         }
-        // Before the row goes, or else a repeat could bring back a run whose files are being removed.
+        // Before the row goes, or else its key would pass for that of a run which a restore has forgotten.
         key_note.map_or(Ok(()), |note| note.remove(&row.run.id))?;
         Ok(Some(Fate::Forget(row)))
     };
@@ -143,9 +143,9 @@ fn may_have_unfetched_outputs(row: &Row, folder: &RunFolder, is_shared: bool) ->
 }
 
 pub async fn remove_folder(queue: &Queue, id: &str) {
-    let (folder, seal) = (queue.folder(id), seal::path(&queue.options.data, id));
+    let (folder, data, run) = (queue.folder(id), queue.options.data.clone(), id.to_owned());
     let remove = move || {
-        _ = std::fs::remove_file(seal);
+        seal::remove_that_of_run(&data, &run);
         let discarded = offshoot_storage::discard_staging(&folder.local_state).map_err(std::io::Error::other);
         Ok(offshoot_filetree::remove_tree(&folder.path).and(discarded))
     };

@@ -40,8 +40,14 @@ pub struct Row {
     pub first_term: String,
     /// What its next root is given for `--again`.
     pub again: Vec<String>,
-    /// It came with a queue that was moved, and only that queue's replica runs it.
-    pub has_home: bool,
+    /// Its number in its group, if it has one.
+    pub group_number: u64,
+    /// It came with a queue that was moved, so it is only history. The column is called `home`.
+    pub is_moved: bool,
+    /// It was open when its queue was found to be a copy, and hasn't ended since.
+    pub is_restored: bool,
+    /// In the original of that copy.
+    pub may_have_begun: bool,
     pub has_run: bool,
     /// For an approval, since it last ended. So it is owed a `finally`.
     pub has_waited: bool,
@@ -95,10 +101,8 @@ pub struct NewRun {
     pub parts: Vec<String>,
     pub priority: i32,
     pub group: Option<String>,
-    /// For a run of a group that the database has forgotten.
-    pub first_submitted_at: Option<f64>,
-    /// For a forgotten run that was cancelled, since a later time would pass for a resume.
-    pub last_queued_at: Option<f64>,
+    /// The latest number that its group's note has.
+    pub noted_number: u64,
 }
 
 /// An idempotency key, as it is stored.
@@ -147,8 +151,10 @@ fn read(record: &Record) -> Result<Row> {
         deaths: record.get("deaths")?,
         state: record.get::<Option<String>>("state_url")?.unwrap_or_default(),
     };
+    let group_number = record.get::<Option<u64>>("group_number")?.unwrap_or(groups::number_at(run.submitted_at));
     Ok(Row {
         run,
+        group_number,
         number: record.get("number")?,
         key: record.get::<Option<String>>("idempotency_key")?.map(Key),
         digest: record.get("digest")?,
@@ -158,7 +164,9 @@ fn read(record: &Record) -> Result<Row> {
         term: record.get("turn")?,
         first_term: record.get("first_turn")?,
         again: from_json(&record.get::<String>("again")?)?,
-        has_home: !record.get::<String>("home")?.is_empty(),
+        is_moved: !record.get::<String>("home")?.is_empty(),
+        is_restored: record.flag("is_restored"),
+        may_have_begun: record.flag("may_have_begun"),
         has_waited: record.flag("has_waited"),
         has_run: record.flag("has_run"),
         outputs: record.get("outputs")?,
@@ -263,21 +271,8 @@ pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row
 
 /// Also says whether the run is new.
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
-    let NewRun {
-        id,
-        key,
-        digest,
-        name,
-        owner,
-        state_url,
-        submission,
-        secrets,
-        parts,
-        priority,
-        group,
-        first_submitted_at,
-        last_queued_at,
-    } = new;
+    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group, noted_number } =
+        new;
     if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
         return Ok((earlier, false));
     }
@@ -288,14 +283,15 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name, release) VALUES (?1, ?2, ?3, ?4, ?5, ?13, ?6, ?7, ?8, ?9, ?10, ?11, ?12) RETURNING *";
+        priority, group_name, release, group_number) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13)
+        RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
-    let (first, last) = (first_submitted_at.unwrap_or(now), last_queued_at.unwrap_or(now));
+    let number = group.as_ref().map(|it| groups::next_number(db, &owner.team, it, noted_number, now)).transpose()?;
     let row = one(
         db,
         sql,
         values![
-            id, key, digest, name, state_url, last, owner.name, owner.team, edition, priority, group, VERSION, first
+            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, number
         ],
     )?;
     if !secrets.is_empty() || !parts.is_empty() {
@@ -322,7 +318,7 @@ pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
         "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1, wake_at = NULL,
         turn = id || '-' || (turns + 1) || '-' || ?3, first_turn = id || '-' || (turns + 1) || '-' || ?3
         WHERE number = (SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = ?4
-            AND instr(?2, home) = 1 AND {IS_FIRST} ORDER BY priority DESC, number LIMIT 1)
+            AND {IS_FIRST} ORDER BY priority DESC, number LIMIT 1)
         RETURNING *"
     );
     let row = one(db, &sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team])?;
@@ -330,8 +326,7 @@ pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
 }
 
 /// It is in no living replica's care, and the replica `?1` may take it. One that can start its release goes first.
-const IS_ORPHAN: &str =
-    "status = 'running' AND instr(?1, home) = 1 AND CASE WHEN replica IN (SELECT id FROM replicas) THEN FALSE
+const IS_ORPHAN: &str = "status = 'running' AND CASE WHEN replica IN (SELECT id FROM replicas) THEN FALSE
     ELSE (SELECT coalesce(max(CASE id WHEN ?1 THEN 1 ELSE 0 END), 1) FROM replicas
         WHERE instr(releases, ',' || runs.release || ',') > 0) = 1 END";
 
@@ -391,7 +386,7 @@ pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option
 
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
     let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL, has_waited = FALSE,
-        known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
+        is_restored = FALSE, known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
     let message = match row.run.superseded_by.as_ref().filter(|_| status == Status::Cancelled) {
         Some(later) => format!("run {later} superseded it: {message}"),
         None => message.into(),
@@ -429,7 +424,7 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
         RunStatus::Queued | RunStatus::Waiting
             if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
         {
-            dequeue(db, replica, &row, true)?
+            (dequeue(db, replica, &row, true)?, Cancel::Dequeued)
         }
         RunStatus::Queued => {
             let sql =
@@ -445,17 +440,27 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
 }
 
 /// Begins a term that needs no place.
-pub fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<(Row, Cancel)> {
+fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<Row> {
     let id = &row.run.id;
     let sql = "UPDATE runs SET status = 'running', cancelling = ?5, started_at = ?1,
-        queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END,
-        replica = CASE instr(?2, home) WHEN 1 THEN ?2 END,
+        queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END, replica = ?2,
         turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
     let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
-    let row = one(db, sql, values![db.now()?, replica, term, id, is_cancelling])?;
-    // The replica that has its folder takes it as an orphan.
-    let is_elsewhere = row.has_home && if_in_care_of(db, replica, id)?.is_none();
-    Ok((row, if is_elsewhere { Cancel::Noted } else { Cancel::Dequeued }))
+    one(db, sql, values![db.now()?, replica, term, id, is_cancelling])
+}
+
+/// For a queue that is a copy. Each open run gets a supervisor, which sees out any root that it has, and starts none. A state in
+/// object storage is no copy, and knows what its run has done.
+pub fn mark_restored(db: &dyn Db) -> Result {
+    db.execute("UPDATE runs SET may_have_begun = TRUE WHERE state_url IS NULL AND status != 'succeeded'", &[])?;
+    let sql = "UPDATE runs SET is_restored = TRUE WHERE state_url IS NULL AND finished_at IS NULL RETURNING *";
+    let open = all(db, sql, &[])?;
+    let mut unsupervised = open.iter().filter(|row| row.run.status != RunStatus::Running);
+    unsupervised.try_for_each(|row| dequeue(db, "", row, false).map(drop))
+}
+
+pub fn mark_as_maybe_begun(db: &dyn Db, id: &str) -> Result {
+    db.execute("UPDATE runs SET may_have_begun = TRUE WHERE id = ?1 AND state_url IS NULL", values![id])
 }
 
 /// An ended row from a backup learns of a later term, unless it has changed since it was read.
@@ -482,6 +487,7 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
         _ if row.run.cancelling => return Err(Error::Conflict("the run is still being cancelled".into())),
         RunStatus::Waiting => return super::waiting::wake(db, id).and_then(|()| get(db, id)),
         status if !status.is_over() => return Ok(row),
+        _ if row.is_moved => return Err(Error::Conflict(super::moving::CANNOT_GO_ON.into())),
         _ => groups::check_not_superseded(&row.run)?,
     }
     shares::check_room(db, &row.run.team, queued_max)?;

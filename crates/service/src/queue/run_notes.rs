@@ -7,6 +7,7 @@ use super::{Queue, persist};
 use crate::model::{Run, RunStatus};
 use crate::{Error, Result, blocking};
 use offshoot_core::Status;
+use offshoot_run::term::Term;
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ pub enum RunNote {
     Cancel,
     /// The names of its upload's parts, in JSON.
     Parts,
-    /// When it was accepted, in JSON. That is its place in its group.
+    /// It has been given a place in a group.
     Place,
 }
 
@@ -106,11 +107,6 @@ impl Queue {
         Ok(note.is_some_and(|json| !serde_json::from_slice(&json).is_ok_and(|stage: Stage| stage.is_passed_by(row))))
     }
 
-    pub(super) async fn queued_at_of_noted_cancel(&self, id: &str) -> Result<Option<f64>> {
-        let note = self.with_note(RunNote::Cancel, id, notes::read).await?;
-        Ok(note.and_then(|json| serde_json::from_slice(&json).ok()).map(|stage: Stage| stage.queued_at as f64 / 1e6))
-    }
-
     pub(super) async fn note_place(&self, run: &Run) -> Result {
         if run.group.is_none() {
             return Ok(());
@@ -119,9 +115,16 @@ impl Queue {
         self.with_note(RunNote::Place, &run.id, |url| notes::write(url, time.into())).await
     }
 
-    pub(super) async fn noted_place(&self, id: &str) -> Result<Option<f64>> {
-        let note = self.with_note(RunNote::Place, id, notes::read).await?;
-        note.map(|time| from_json(&String::from_utf8_lossy(&time))).transpose()
+    /// Whether the run has begun, or has been given a place or a cancel. If not, nothing is lost by accepting it anew, as is
+    /// needed if its first request was cut short.
+    pub(super) async fn has_left_trace(&self, id: &str, state: String) -> Result<bool> {
+        for note in [RunNote::Place, RunNote::Cancel] {
+            if self.with_note(note, id, notes::read).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        let unavailable = |error| Error::Unavailable(format!("cannot look for the run's state: {error}"));
+        blocking(move || Term::last(&state).map(|keeper| keeper.is_some()).map_err(unavailable)).await
     }
 
     pub(super) async fn note_parts(&self, id: &str, parts: &[String]) -> Result {

@@ -1,31 +1,139 @@
-//! Tells a queued run from its copy in a backup, which may be older than its `once` commands, or its group's next run.
+//! Tells a queue without replicas from a copy of it, which may be older than what its runs have done.
 //!
-//! Such a run has a file that holds its own inode and time of birth, until a root has made the run's state. A restore
-//! after that makes the file anew, even if it leaves the others of the data folder in place. Without the file, or a time
-//! of birth, nothing is known.
+//! The data folder holds an empty file, its *seal*, and the database says what that is called, and when and where it was made.
+//! No copy can keep those. It gets a new name whenever something happens that no restore may take back, so a database or a
+//! folder that is put back over the original shows too.
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, Write};
+use super::database::{Database, Db, from_json};
+use super::opening::{set, setting};
+use super::{ID_BYTES, rows};
+use crate::{Error, Result, blocking, random_hex};
+use offshoot_graph::Release;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::UNIX_EPOCH;
 
-pub fn path(data: &Path, id: &str) -> PathBuf {
-    data.join("seals").join(id)
+const SETTING: &str = "seal";
+const FOLDER: &str = "seal";
+/// The name of a seal that no database may have heard of.
+const NEW: &str = "new";
+/// Release 0.4.0 gave each run that hadn't begun a file in here, which holds its own identity.
+const RUNS_FOLDER: &str = "seals";
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Noted {
+    name: String,
+    /// The file still has this name if the service died before it could change that.
+    last_name: String,
+    identity: String,
 }
 
-pub fn make(seal: &Path) -> io::Result<()> {
-    seal.parent().map_or(Ok(()), offshoot_os::create_private_dir)?;
-    let mut file = File::create_new(seal)?;
-    file.write_all(identity(&file.metadata()?).unwrap_or_default().as_bytes())
+pub struct Seal {
+    folder: PathBuf,
+    noted: tokio::sync::Mutex<Noted>,
+    /// How many renewals have been asked for, and how many of those have been covered.
+    asked: AtomicU64,
+    covered: AtomicU64,
 }
 
-pub fn is_a_copy(seal: &Path) -> bool {
-    // A power loss may have left it without its content.
-    let noted = fs::read_to_string(seal).ok().filter(|noted| noted.ends_with('\n'));
-    noted.zip(seal.metadata().ok().as_ref().and_then(identity)).is_some_and(|(noted, own)| noted != own)
+impl Seal {
+    /// If the queue is a copy, its open runs are [marked](rows::mark_restored), and it counts as an original from then on.
+    pub async fn open(data: &Path, database: &Database) -> Result<Self> {
+        let (data, folder) = (data.to_owned(), data.join(FOLDER));
+        let place = folder.clone();
+        let check = move |db: &dyn Db| {
+            let noted = setting(db, SETTING)?.as_deref().map(from_json::<Noted>).transpose()?;
+            let is_a_copy = match noted {
+                Some(noted) if noted.find(&place).is_some() => return Ok(noted),
+                Some(_) => true,
+                None => was_copied_unsealed(db, &data)?,
+            };
+            if is_a_copy {
+                log!(
+                    "the queue in `{}` is a copy or a restored backup, so its open runs go no further",
+                    data.display()
+                );
+                rows::mark_restored(db)?;
+            }
+            let identity = make(&place).map_err(Error::cannot_write("seal the queue"))?;
+            let noted = Noted { name: NEW.into(), last_name: NEW.into(), identity };
+            noted.save(db).map(|()| noted)
+        };
+        let noted: Noted = database.write(check).await?;
+        // Or else the database that one of them belongs to would pass for the original.
+        let others = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut others = others.filter(|file| !file.ends_with(&noted.name) && !file.ends_with(&noted.last_name));
+        others.try_for_each(fs::remove_file).map_err(Error::cannot("seal the queue"))?;
+        let seal = Self { folder, noted: noted.into(), asked: 0.into(), covered: 0.into() };
+        _ = seal.renew(database).await.inspect_err(super::log_failure);
+        Ok(seal)
+    }
+
+    /// Makes every backup from before this call show as one. It needs no room on the disk.
+    pub async fn renew(&self, database: &Database) -> Result {
+        let turn = self.asked.fetch_add(1, SeqCst);
+        let mut noted = self.noted.lock().await;
+        let asked = self.asked.load(SeqCst);
+        // If it has gone, the next start finds a copy in any case.
+        let Some(last_name) = noted.find(&self.folder).filter(|_| self.covered.load(SeqCst) <= turn) else {
+            return Ok(());
+        };
+        *noted = Noted { name: random_hex(ID_BYTES)?, last_name, identity: noted.identity.clone() };
+        let (saved, Noted { name, last_name, .. }, folder) = (noted.clone(), noted.clone(), self.folder.clone());
+        database.write(move |db| saved.save(db)).await?;
+        let rename = move || fs::rename(folder.join(last_name), folder.join(name)).and(offshoot_os::sync_dir(&folder));
+        blocking(move || rename().map_err(Error::cannot_write("seal the queue"))).await?;
+        self.covered.store(asked, SeqCst);
+        Ok(())
+    }
 }
 
-fn identity(file: &Metadata) -> Option<String> {
-    let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|born| !born.is_zero())?;
-    Some(format!("{} {}\n", offshoot_os::file_identity(file).inode, born.as_nanos()))
+impl Noted {
+    /// The name that the seal has now.
+    fn find(&self, folder: &Path) -> Option<String> {
+        let is_seal = |name: &&String| identity(&folder.join(name)).is_ok_and(|found| found == self.identity);
+        [&self.name, &self.last_name].into_iter().find(is_seal).cloned()
+    }
+
+    fn save(&self, db: &dyn Db) -> Result {
+        set(db, SETTING, &serde_json::json!(self).to_string())
+    }
+}
+
+/// For a database that names no seal, which is new or of an earlier release.
+fn was_copied_unsealed(db: &dyn Db, data: &Path) -> Result<bool> {
+    let unbegun = rows::all(db, "SELECT * FROM runs WHERE turns = 0", &[])?;
+    // Nothing tells whether these are from a backup.
+    for row in unbegun.iter().filter(|row| row.edition < Release::V0_4) {
+        rows::mark_as_maybe_begun(db, &row.run.id)?;
+    }
+    let files = |name| data.join(name).read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+    // A power loss may have left one without its content.
+    let differs = |file: PathBuf| {
+        fs::read_to_string(&file).is_ok_and(|noted| noted.ends_with('\n') && identity(&file).ok() != Some(noted))
+    };
+    Ok(files(FOLDER).any(|file| !file.ends_with(NEW)) || files(RUNS_FOLDER).any(differs))
+}
+
+/// Earlier seals stay, since the database may yet fail to take this one. Gives its identity.
+fn make(folder: &Path) -> io::Result<String> {
+    offshoot_os::create_private_dir(folder)?;
+    _ = fs::remove_file(folder.join(NEW));
+    File::create_new(folder.join(NEW))?.sync_all()?;
+    folder.ancestors().take(2).try_for_each(offshoot_os::sync_dir)?;
+    identity(&folder.join(NEW))
+}
+
+/// Its inode, and its time of birth if the disk has those.
+fn identity(path: &Path) -> io::Result<String> {
+    let file = path.metadata()?;
+    let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    Ok(format!("{} {}\n", offshoot_os::file_identity(&file).inode, born.as_nanos()))
+}
+
+pub fn remove_that_of_run(data: &Path, id: &str) {
+    _ = fs::remove_file(data.join(RUNS_FOLDER).join(id));
 }

@@ -29,6 +29,9 @@ impl Keys {
     /// Makes one unless there is one. It blocks.
     pub fn load(options: &ServeOptions) -> Result<Self> {
         let own = options.data.join(KEY_FILE);
+        if options.secrets_key_file.is_none() && super::opening::has_sqlite(options) {
+            ensure_token_file(&own)?;
+        }
         let (in_file, mut others) = match (&options.secrets_key_file, options.shared_state()) {
             (Some(file), _) => (read_tokens(file)?, Vec::new()),
             (None, Some(prefix)) => {
@@ -43,6 +46,12 @@ impl Keys {
         // A pipe can be read only once.
         let file = options.secrets_key_file.clone().filter(|file| file.is_file());
         Ok(Self { file, in_file: in_file.into(), others })
+    }
+
+    /// Those that the service would have without replicas, if they are others. It blocks.
+    pub fn of_folder(options: &ServeOptions) -> Result<Option<Self>> {
+        let own = options.secrets_key_file.is_none().then(|| read_tokens(&options.data.join(KEY_FILE)));
+        Ok(own.transpose()?.as_deref().map(Self::of))
     }
 
     pub fn of(tokens: &[String]) -> Self {

@@ -1,6 +1,6 @@
 //! Shares the queue, and the places of running runs, fairly between teams.
 
-use super::database::{Db, values};
+use super::database::Db;
 use super::groups::IS_FIRST;
 use super::rows::{self, Row};
 use crate::model::RunStatus;
@@ -15,16 +15,15 @@ struct Team {
     last_started_at: f64,
 }
 
-/// With a `replica`, only the runs that it may claim count.
-fn waiting_teams(db: &dyn Db, replica: Option<&str>) -> Result<Vec<Team>> {
+fn waiting_teams(db: &dyn Db, counts_only_startable: bool) -> Result<Vec<Team>> {
+    let condition = if counts_only_startable { IS_FIRST } else { "TRUE" };
     let sql = format!(
         "SELECT team, count(*), min(number),
             (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = candidate.team)
-        FROM runs AS candidate WHERE status = 'queued' AND instr(coalesce(?1, home), home) = 1
-            AND (?1 IS NULL OR {IS_FIRST}) GROUP BY team"
+        FROM runs AS candidate WHERE status = 'queued' AND {condition} GROUP BY team"
     );
     let read = |(name, waiting, oldest, last_started_at)| Team { name, waiting, oldest, last_started_at };
-    Ok(db.tuples(&sql, values![replica])?.into_iter().map(read).collect())
+    Ok(db.tuples(&sql, &[])?.into_iter().map(read).collect())
 }
 
 /// It takes a pass over all running runs, so it is empty unless some run waits.
@@ -40,7 +39,7 @@ pub fn check_room(db: &dyn Db, team: &str, queued_max: u32) -> Result {
     if queued < queued_max {
         return Ok(());
     }
-    let teams = waiting_teams(db, None)?;
+    let teams = waiting_teams(db, false)?;
     match teams.iter().find(|waiting| waiting.name == team) {
         Some(team) if team.waiting >= queued_max / teams.len() as u32 => {
             Err(Error::Busy(format!("the queue is full: {queued} runs are waiting")))
@@ -53,7 +52,7 @@ pub fn check_room(db: &dyn Db, team: &str, queued_max: u32) -> Result {
 pub fn claim(db: &dyn Db, replica: &str, running_max: u32, limit_of: impl Fn(&str) -> u32) -> Result<Vec<Row>> {
     let (running, mut claimed) = (running_by_team(db)?, Vec::new());
     let free = running_max.saturating_sub(running.values().sum()) as usize;
-    let teams = if free > 0 { waiting_teams(db, Some(replica))? } else { Vec::new() };
+    let teams = if free > 0 { waiting_teams(db, true)? } else { Vec::new() };
     let mut teams = Vec::from_iter(teams.into_iter().map(|it| (running.get(&it.name).copied().unwrap_or(0), it)));
     while claimed.len() < free {
         teams.retain(|(running, team)| team.waiting > 0 && *running < limit_of(&team.name));

@@ -1,7 +1,7 @@
 //! From a run's row to its root, here or on a host.
 
 use super::rows::Row;
-use super::{Queue, admission, replicas, seal};
+use super::{Queue, admission, groups, replicas};
 use crate::Result;
 use crate::model::Submission;
 use crate::root::{Assignment, Root, Site, StartMode};
@@ -16,7 +16,8 @@ impl Queue {
             team: run.team.clone(),
             priority: run.priority,
             is_in_group: run.group.is_some(),
-            was_accepted_as_movable: self.is_shared() && !row.has_home && submission.is_some(),
+            place: groups::place(options, row),
+            was_accepted_as_movable: self.is_shared() && !row.is_moved && submission.is_some(),
             submission,
             mode,
             edition: row.edition,
@@ -50,11 +51,10 @@ impl Queue {
     pub(super) fn start_root(
         &self,
         assignment: &Assignment,
-        submitted_at: f64,
+        may_have_begun: bool,
         program: &Path,
         release: &str,
     ) -> Result<Root> {
-        let seal = seal::path(&self.options.data, &assignment.id);
         assignment.start(&Site {
             folder: self.folder(&assignment.id),
             program,
@@ -69,23 +69,7 @@ impl Queue {
             hides_gpus: false,
             bulletin: self.is_shared().then(|| replicas::bulletin_path(self)),
             shared_paths: &self.options.shared_path,
-            // A store knows that itself, unless the run was moved there.
-            may_have_begun: (assignment.term.is_none() || seal.exists())
-                && self.is_copied_since(&assignment.id, submitted_at),
-            queue_seal: seal.exists().then_some(seal),
+            may_have_begun,
         })
-    }
-
-    /// Whether the data folder, or a run's part of it, is a copy from after this Unix time. No copy can keep the time at
-    /// which a file was born. It blocks.
-    pub(super) fn is_copied_since(&self, id: &str, seconds: f64) -> bool {
-        let is_younger = |file: &Path| {
-            let born = file.metadata().and_then(|file| file.created()).ok();
-            born.and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
-                .is_some_and(|born| born.as_secs_f64() > seconds)
-        };
-        let seal = seal::path(&self.options.data, id);
-        is_younger(&self.options.data.join("lock"))
-            || seconds < self.opened_at && seal::is_a_copy(&seal) && is_younger(&seal)
     }
 }

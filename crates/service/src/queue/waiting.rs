@@ -96,7 +96,7 @@ impl Queue {
                 move || Approvals::of(run.state.as_ref()).answer(&name, verdict, &by, &comment).map_err(unavailable);
             let approval = blocking(save).await?.map_err(Error::Conflict)?;
             super::persist(|| queue.change(&id, wake)).await;
-            Ok(approval)
+            queue.outdate_backups().await.map(|()| approval)
         });
         task.await.map_err(Error::cannot("save the answer"))?
     }

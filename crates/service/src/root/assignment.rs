@@ -43,6 +43,7 @@ pub struct Assignment {
     pub team: String,
     pub priority: i32,
     pub is_in_group: bool,
+    pub place: Option<offshoot_run::group::Place>,
     /// `None` for a run that was taken over from another service.
     pub submission: Option<Submission>,
     pub mode: StartMode,
@@ -91,7 +92,6 @@ pub struct Site<'a> {
     pub shared_paths: &'a [PathBuf],
     /// As in a [`Briefing`].
     pub may_have_begun: bool,
-    pub queue_seal: Option<PathBuf>,
 }
 
 impl Assignment {
@@ -122,7 +122,7 @@ impl Assignment {
                 command.args(submission.given_options()?.words()).args(self.options_for_first_root(submission, folder));
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(self.edition));
                 (briefing.umask, briefing.locale) = (submission.umask, submission.origin.locale.clone());
-                (briefing.may_have_begun, briefing.queue_seal) = (site.may_have_begun, site.queue_seal.clone());
+                (briefing.id, briefing.may_have_begun) = (Some(self.id.clone()), site.may_have_begun);
                 self.add_service_options(&mut command, site).arg(program)
             }
             _ => {
@@ -196,7 +196,7 @@ impl Assignment {
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),
             outbox: self.term.is_some().then(|| folder.path.clone()),
             is_in_group: self.is_in_group,
-            lock: (!self.has_replicas).then(|| folder.root_lock()),
+            place: self.place.clone(),
             host_scratch: host_scratch.clone(),
             bulletin: bulletin.clone().filter(|_| prefix == self.prefix.as_deref()),
             shared_paths: self.was_accepted_as_movable.then(|| shared_paths.to_vec()),

@@ -208,7 +208,6 @@ impl Keeper {
             bulletin: Some(bulletin),
             shared_paths: &[],
             may_have_begun: false,
-            queue_seal: None,
         })
     }
 

@@ -4,7 +4,7 @@ use super::frames;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::{Folder, open_private};
 use crate::unsaved::save_again;
-use offshoot_os::{sync_dir, write_at};
+use offshoot_os::{file_identity, sync_dir, write_at};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::fs::{self, File};
@@ -68,10 +68,24 @@ impl Log {
     pub fn append(&self, payload: &[u8]) -> Result<()> {
         let fault = self.fault.lock();
         fault.clone().map_or(Ok(()), Err)?;
+        // A write would hide that a backup has been copied over the file.
+        if self.file.metadata().cant("read", &self.path)?.len() != self.len() {
+            return fail(format!("`{}` was overwritten while its run went on", self.path.display()));
+        }
         let frame = frames::encode(self.len(), self.durable_len(), payload)?;
-        write_at(&self.file, self.len(), &frame).cant("write", &self.path)?;
+        let written = write_at(&self.file, self.len(), &frame).inspect_err(|_| _ = self.file.set_len(self.len()));
+        written.cant("write", &self.path)?;
         self.len.fetch_add(frame.len() as u64, SeqCst);
         Ok(())
+    }
+
+    /// Whether its name leads to another file, to none, or to another length. A disk that gives no answer says neither.
+    pub fn is_displaced(&self) -> bool {
+        let fault = self.fault.lock();
+        let (Ok(named), Ok(own), None) = (found(self.path.metadata()), self.file.metadata(), &*fault) else {
+            return false;
+        };
+        named.is_none_or(|named| file_identity(&named).inode != file_identity(&own).inode || named.len() != self.len())
     }
 
     pub fn read(&self, offset: u64) -> Result<Vec<u8>> {

@@ -58,6 +58,10 @@ impl Journal {
         self.logs.read().journal.sync()
     }
 
+    pub fn is_displaced(&self) -> bool {
+        self.logs.read().journal.is_displaced()
+    }
+
     pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
         self.compact_and_revise(snapshot, |_| {})
     }

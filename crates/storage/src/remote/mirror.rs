@@ -224,14 +224,6 @@ impl Mirror {
         Ok(())
     }
 
-    /// Starts empty, in `folder`, after whatever an earlier try has saved. There must be no root.
-    pub fn overwriting(url: &Path, folder: &Path) -> Result<Self> {
-        let mirror = Self::new(series_of(url)?, folder)?;
-        let fence = wait(list(&mirror.series))?.pop().map_or(0, |newest| newest.number + 1);
-        mirror.next.store(fence + 1, SeqCst);
-        if wait(mirror.put(fence, "", 0, Bytes::new()))? { Ok(Self { fence, ..mirror }) } else { already_a_run(url) }
-    }
-
     /// Fences any other root, and then fetches the folder. `may_fence` is asked again after each sign of a new root. So
     /// if a rival makes it fail before putting its own fence, this one never comes after that.
     pub fn take_over(url: &Path, may_fence: &dyn Fn() -> Result<()>) -> Result<Self> {

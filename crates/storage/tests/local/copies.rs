@@ -1,4 +1,4 @@
-//! A state folder that has no seal, and a copy of it.
+//! A state folder, and a copy of it.
 
 use crate::harness::*;
 use std::path::{Path, PathBuf};
@@ -9,20 +9,18 @@ fn copied(base: &Path) -> PathBuf {
     let engine = Engine::create(base);
     engine.commit(&engine.start("write", 1, &["out"], None).unwrap().put(b"acknowledged").unwrap()).unwrap();
     drop(engine);
-    // Clocks may differ by this much.
-    std::thread::sleep(Duration::from_millis(1100));
     copy_folder(&base.join("state"), &base.join("copy"));
     base.join("copy")
 }
 
 #[test]
-fn a_copy_of_a_state_that_an_earlier_release_left_is_told_from_the_state_itself() {
+fn a_copy_of_a_state_is_told_from_the_state_itself() {
     let base = tempfile::tempdir().unwrap();
     let copy = copied(base.path());
     std::fs::rename(base.path().join("state"), base.path().join("moved")).unwrap();
     for _ in 0..2 {
-        assert_eq!(Engine::resume_at(&copy).unwrap().0.store.is_a_copy(), Ok(true));
-        assert_eq!(Engine::resume_at(&base.path().join("moved")).unwrap().0.store.is_a_copy(), Ok(false));
+        assert_eq!(Engine::resume_at(&copy).unwrap().0.store.is_a_copy(true), Ok(true));
+        assert_eq!(Engine::resume_at(&base.path().join("moved")).unwrap().0.store.is_a_copy(true), Ok(false));
     }
 }
 
@@ -56,11 +54,9 @@ fn a_copy_from_the_first_second_of_a_run_is_one_too() {
     let engine = Engine::create(base.path());
     engine.save("write", 1, "out", &data(b"acknowledged")).unwrap();
     drop(engine);
-    // For the clock that dates files to tick.
-    std::thread::sleep(Duration::from_millis(30));
     copy_folder(&base.path().join("state"), &base.path().join("copy"));
-    assert_eq!(Engine::resume_at(&base.path().join("copy")).unwrap().0.store.is_a_copy(), Ok(true));
-    assert_eq!(Engine::resume(base.path()).0.store.is_a_copy(), Ok(false));
+    assert_eq!(Engine::resume_at(&base.path().join("copy")).unwrap().0.store.is_a_copy(true), Ok(true));
+    assert_eq!(Engine::resume(base.path()).0.store.is_a_copy(true), Ok(false));
 }
 
 #[cfg(unix)]

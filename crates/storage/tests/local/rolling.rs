@@ -64,7 +64,8 @@ fn what_is_staged_stays_small_however_many_files_pass() {
         });
         show(&root, &mut sink, &Vec::from_iter(files)).unwrap();
     }
-    assert_eq!(files_below(&base.path().join("state/data")).len(), 2);
+    // And the seal.
+    assert_eq!(files_below(&base.path().join("state/data")).len(), 2 + 1);
     assert_eq!(place.names(), ["9-98", "9-99"]);
 }
 

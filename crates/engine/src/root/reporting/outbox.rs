@@ -146,6 +146,11 @@ impl Outbox {
         folder.join(PROGRESS_FILE).exists()
     }
 
+    /// For a folder whose files are the reports themselves, which are to be sent again.
+    pub fn forget(folder: &Path) -> io::Result<()> {
+        fs::remove_file(folder.join(PROGRESS_FILE))
+    }
+
     /// In a folder that has had none, all that the files hold is to be sent.
     pub fn open(folder: &Path, state: &str) -> io::Result<Self> {
         let mut outbox = Self { folder: folder.into(), state: state.into(), progress: Some(Progress::new()) };

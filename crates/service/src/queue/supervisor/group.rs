@@ -1,59 +1,74 @@
 //! Keeps a [group's order](crate::queue::groups) where the database can't.
 //!
-//! A restored database may have forgotten a later run. So replicas note in their bucket which run of a group started last.
-//! Without replicas, a data folder that is known to be a copy starts none of its groups' earlier runs unasked.
+//! A restored database may have forgotten a later run, so no run gets a root before it has read its group's note.
 
 use super::Supervisor;
 use super::inheritance::in_store;
-use crate::queue::{Queue, groups, persist};
+use crate::queue::groups::{self, with_note};
+use crate::queue::{GLANCE_TIME_MAX, Queue, persist};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
+use offshoot_run::Record;
+use offshoot_run::group::{Member, Note, Place};
 use offshoot_run::term::Term;
 use offshoot_s3::notes;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const ASK_PERIOD: Duration = Duration::from_millis(500);
-pub(super) const MAY_BE_OVERTAKEN: &str = "the data folder is a copy, so a later run of its group may have run since, and this \
-    one could undo that. Resume it if none has";
-
-#[derive(Serialize, Deserialize)]
-struct Latest {
-    id: String,
-    state: String,
-    submitted_at: f64,
-}
 
 impl Supervisor {
-    /// Returns once the group's last run has no root and no commands, or this one is being cancelled.
+    /// Returns once the group's earlier runs have no roots and no commands, or this one is being cancelled.
     pub(super) async fn take_turn_in_group(&mut self) {
-        let (queue, run) = (self.queue.clone(), self.row.run.clone());
-        let Some((prefix, group)) = queue.options.shared_state().zip(run.group) else { return };
-        if run.superseded_by.is_some() && !run.cancelling {
-            self.change(groups::cancel_if_overtaken).await;
-            self.refresh().await;
+        let (queue, team) = (self.queue.clone(), self.row.run.team.clone());
+        let Some(Place { group, note, member }) = groups::place(&queue.options, &self.row) else { return };
+        let read = async {
+            let mut members = persist(|| with_note(&note, Note::members)).await;
+            let of_earlier_release = persist(|| last_of_earlier_release(&queue, &team, &group)).await;
+            members.extend(of_earlier_release.filter(|last| members.iter().all(|it| it < last)));
+            members
+        };
+        let Some(members) = self.unless_cancelled(read).await else {
+            // Only to say why it was cancelled.
+            return self.yield_if_superseded().await;
+        };
+        if let Some(later) = members.last().filter(|latest| **latest > member && latest.id != member.id) {
+            return self.yield_to(later.id.clone()).await;
         }
-        let url = format!("{prefix}/.offshoot/groups/{}", blake3::hash(format!("{}\n{group}", run.team).as_bytes()));
-        let latest = with_note(&url, notes::read).await.and_then(|json| serde_json::from_slice::<Latest>(&json).ok());
-        if let Some(Latest { id, state, submitted_at }) = latest.filter(|latest| latest.id != run.id) {
-            if submitted_at > run.submitted_at {
-                let id = id.clone();
-                self.change(move |db, row| groups::yield_to(db, row, &id)).await;
-                self.refresh().await;
+
+        let add = || {
+            let member = member.clone();
+            with_note(&note, move |note| note.add(&member))
+        };
+        let take = async {
+            if !members.contains(&member) {
+                persist(add).await;
             }
-            self.unless_cancelled(outlast(&queue, &id, &state)).await;
-        }
-        if !self.row.run.cancelling {
-            let own = Latest { id: run.id, state: run.state, submitted_at: run.submitted_at };
-            let json = serde_json::to_vec(&own).expect("a note is plain data");
-            with_note(&url, move |url| notes::write(url, json)).await;
+            for earlier in members.iter().filter(|it| it.id != member.id).cloned() {
+                outlast(&queue, &earlier.id).await;
+                _ = with_note(&note, move |note| note.remove(&earlier)).await;
+            }
+        };
+        self.unless_cancelled(take).await;
+    }
+
+    /// It doesn't wait out an outage, since every root asks too. A run that came from another service has
+    /// a group only in its record.
+    pub(super) async fn yield_if_superseded(&mut self) {
+        let (own, state) = (groups::place(&self.queue.options, &self.row), self.row.run.state.clone());
+        let look = move || {
+            let place = own.or_else(|| Record::read(state.as_ref()).ok()??.group);
+            Ok(place.and_then(|place| place.superseder().ok()?))
+        };
+        if let Ok(Ok(Some(later))) = timeout(GLANCE_TIME_MAX, blocking(look)).await {
+            self.yield_to(later).await;
         }
     }
 
-    pub(super) async fn may_be_overtaken(&self) -> bool {
-        let (run, is_in_own_folder) = (&self.row.run, !self.queue.is_shared() || self.row.has_home);
-        run.group.is_some() && !run.cancelling && is_in_own_folder && self.is_copied_since_asked().await
+    async fn yield_to(&mut self, later: String) {
+        self.change(move |db, row| groups::yield_to(db, row, &later)).await;
+        self.refresh().await;
     }
 
     /// For a run that ends without a root that has seen its commands stop.
@@ -67,12 +82,14 @@ impl Supervisor {
 }
 
 /// Waits until another run has stopped for certain. No supervisor sees to that if the database has forgotten its last term.
-async fn outlast(queue: &Queue, id: &str, state: &str) {
+async fn outlast(queue: &Queue, id: &str) {
+    let local = || queue.folder(id).local_state.to_string_lossy().into();
+    let state: &String = &queue.options.state.as_ref().map_or_else(local, |prefix| format!("{prefix}/{id}"));
     let ask = || reports::ask_root(queue.folder(id), state.into(), Request::Status);
     while ask().await.is_some() {
         sleep(ASK_PERIOD).await;
     }
-    if !is_left_running(queue, id, state).await {
+    if !reports::is_url(state) || !is_left_running(queue, id, state).await {
         return;
     }
     let Some((lease, grace)) = on_state(state, lease_and_grace).await else { return };
@@ -90,7 +107,8 @@ async fn outlast(queue: &Queue, id: &str, state: &str) {
 }
 
 async fn is_left_running(queue: &Queue, id: &str, state: &str) -> bool {
-    let Some(keeper) = with_note(state, Term::last).await else { return false };
+    let last = |state: &str| Term::last(state).map_err(Error::cannot("look for a run's last root"));
+    let Some(keeper) = on_state(state, last).await else { return false };
     let row = persist(|| queue.row_if_any(id)).await;
     !row.is_some_and(|row| row.run.status.is_over() && !row.is_later(&keeper))
         && keeper.name.starts_with(id)
@@ -98,7 +116,7 @@ async fn is_left_running(queue: &Queue, id: &str, state: &str) -> bool {
 }
 
 fn lease_and_grace(state: &str) -> Result<Option<(Duration, Duration)>> {
-    let Some(record) = offshoot_run::Record::read(state.as_ref())? else { return Ok(None) };
+    let Some(record) = Record::read(state.as_ref())? else { return Ok(None) };
     let options = record.latest_options(state.as_ref())?.parse()?;
     Ok(Some((options.lease, options.grace)))
 }
@@ -118,13 +136,16 @@ async fn on_state<T: Send + 'static>(state: &str, call: fn(&str) -> Result<T>) -
     .await
 }
 
-async fn with_note<T: Send + 'static>(
-    url: &str,
-    call: impl FnOnce(&str) -> offshoot_s3::Result<T> + Clone + Send + 'static,
-) -> T {
-    persist(|| {
-        let (url, call) = (url.to_owned(), call.clone());
-        blocking(move || call(&url).map_err(Error::cannot("use the note of a run's group")))
-    })
-    .await
+/// Replicas of release 0.4.0 noted only the run that had started last.
+async fn last_of_earlier_release(queue: &Queue, team: &str, group: &str) -> Result<Option<Member>> {
+    #[derive(Deserialize)]
+    struct Latest {
+        id: String,
+        submitted_at: f64,
+    }
+    let Some(prefix) = queue.options.shared_state() else { return Ok(None) };
+    let note = Note(format!("{prefix}/.offshoot/groups/{}", groups::hash(team, group)));
+    let json = with_note(&note, |note| notes::read(&note.0).map_err(std::io::Error::other)).await?;
+    let latest = json.and_then(|json| serde_json::from_slice::<Latest>(&json).ok());
+    Ok(latest.map(|Latest { id, submitted_at }| Member { number: groups::number_at(submitted_at), id }))
 }

@@ -1,13 +1,26 @@
 //! What has become of a run behind its row's back: elsewhere while it waited, or since the backup that the row is from.
 
-use super::Supervisor;
 use super::inheritance::ending_of;
+use super::{Stop, Supervisor};
 use crate::blocking;
 use crate::queue::rows;
 use offshoot_core::{Outcome, Status};
 use offshoot_run::residence::is_last_root_by_hand;
 
+const RESTORED: &str = "its queue is a copy or a restored backup, and can't know what the run has done or been told since. \
+    Resume it if it is still to run";
+
 impl Supervisor {
+    /// A copy does nothing unasked, and the original may have run even its `finally`.
+    pub(super) async fn end_as_restored(self, last: &Stop) {
+        if last.ending.is_none() && !last.is_untried {
+            self.outwait_commands_for_group().await;
+        }
+        let status = if self.row.run.cancelling { Status::Cancelled } else { Status::Failed };
+        let message = if self.row.run.cancelling { "it was cancelled" } else { RESTORED };
+        self.finish(status, message.into(), last.ending.as_ref().map(|ending| ending.time)).await;
+    }
+
     /// An answer, a time-out or a cancel begins a term, but nobody has asked to take the run back. So that term must be the
     /// heir of the one in which the run began to wait.
     pub(super) async fn has_left_while_waiting(&mut self, is_adopted: bool) -> bool {
@@ -50,25 +63,12 @@ impl Supervisor {
     /// Since it was last asked for.
     async fn may_have_had_root(&mut self) -> bool {
         if self.row.term_in_store().is_none() {
-            return self.folder.has_had_root() || self.is_copied_since_asked().await;
+            return self.folder.has_had_root();
         }
         if !self.queue.is_shared() && self.asked_at() >= self.queue.opened_at {
             return false;
         }
         self.unless_cancelled(self.keeper()).await.flatten().is_some_and(|keeper| self.row.is_recent(&keeper))
-            || self.row.has_home && self.is_copied_since_asked().await
-    }
-
-    /// Whether it was queued before the data folder was copied, so that the original may have gone on without it.
-    pub(super) async fn is_copied_since_asked(&self) -> bool {
-        let (queue, run, asked_at) = (self.queue.clone(), self.row.run.clone(), self.asked_at());
-        let look = move || {
-            // A backup may have been put over the data folder, and a run that had begun has no seal in the queue.
-            let is_state_copied =
-                || offshoot_storage::Store::is_copied_since(run.state.as_ref(), (asked_at * 1e9) as i64);
-            Ok(queue.is_copied_since(&run.id, asked_at) || asked_at < queue.opened_at && is_state_copied())
-        };
-        blocking(look).await.unwrap_or(true)
     }
 
     /// An answer or a time-out also queues a run, unasked. So one that has waited counts from when it stopped.

@@ -8,7 +8,7 @@ mod release;
 
 use super::database::Db;
 use super::rows::{self, Row};
-use super::{Queue, RETRY_PAUSE, compile, has_left, persist, waiting};
+use super::{Queue, RETRY_PAUSE, compile, has_left, moving, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
@@ -180,7 +180,7 @@ async fn heir_of(term: &Term) -> Option<Heir> {
 impl Supervisor {
     async fn run(mut self, mut adoption: Option<Adoption>) {
         let (mut is_bereft, mut is_adopted) = (false, adoption.is_some());
-        if self.row.has_waited && (self.queue.is_shared() || !self.folder.has_had_root()) {
+        if self.row.has_waited && !self.row.is_restored && (self.queue.is_shared() || !self.folder.has_had_root()) {
             // Its `stdout` needs no mending, and the store may be away.
             adoption = None;
             if self.has_left_while_waiting(is_adopted).await {
@@ -193,7 +193,6 @@ impl Supervisor {
             if let Some(Outcome { status, message, .. }) = self.inherit().await {
                 return self.finish(status, shortened(message), Some(crate::now())).await;
             }
-            self.take_turn_in_group().await;
             // Only the store speaks for earlier terms.
             self.seen_ending = self.new_ending().await.map(|ending| ending.time);
             (is_bereft, self.is_first) = (self.has_root_elsewhere, self.is_first && !self.has_root_elsewhere);
@@ -209,10 +208,7 @@ impl Supervisor {
                 None if let Some(Outcome { status, message, .. }) = self.recall_ending().await => {
                     return self.finish(status, shortened(message), Some(crate::now())).await;
                 }
-                None if self.may_be_overtaken().await => {
-                    let stop = self.examine(Ok(NEVER_STARTED.into())).await;
-                    return self.wind_up(Status::Failed, group::MAY_BE_OVERTAKEN.into(), &stop).await;
-                }
+                None if self.row.is_moved => Err(Error::Invalid(moving::CANNOT_GO_ON.into())),
                 None => self.start().await,
             };
             if let Err(Error::Invalid(why)) = how {
@@ -225,6 +221,10 @@ impl Supervisor {
             }
             let stop = self.examine(how).await;
             self.refresh().await;
+            let is_cancelled = stop.ending.as_ref().is_some_and(|it| it.outcome.status == Status::Cancelled);
+            if is_cancelled && stop.cause.is_none() && !self.row.run.cancelling {
+                self.yield_if_superseded().await;
+            }
             let time = stop.ending.as_ref().map(|ending| ending.time);
             let verdict = verdict(&self.row, &stop, self.queue.options.resumes);
             if !matches!(verdict, Verdict::End(..) | Verdict::WindUp(..)) {
@@ -232,6 +232,7 @@ impl Supervisor {
             }
             match verdict {
                 Verdict::End(status, message) => return self.finish(status, message, time).await,
+                _ if self.row.is_restored => return self.end_as_restored(&stop).await,
                 Verdict::WindUp(status, message) => return self.wind_up(status, message, &stop).await,
                 Verdict::AwaitRoom if self.can_never_fit().await => {
                     return self.wind_up(Status::OverLimit, shortened(stop.message()), &stop).await;
@@ -382,6 +383,7 @@ impl Supervisor {
             self.refresh().await;
         }
         self.forget_spent_again().await;
+        self.take_turn_in_group().await;
         if self.row.run.cancelling {
             return Ok(NEVER_STARTED.into());
         }
@@ -401,13 +403,16 @@ impl Supervisor {
     /// Says how it ended. After an error, it was never started.
     async fn run_root(&mut self, mode: StartMode) -> Result<String> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
-        let (queue, submitted_at) = (self.queue.clone(), self.row.run.submitted_at);
+        let (queue, may_have_begun) = (self.queue.clone(), self.row.may_have_begun);
         let mut resumption = None;
         if queue.engines.roots.is_none() && matches!(mode, StartMode::Resume) {
             let Some(turn) = self.unless_cancelled(Resumption::await_turn()).await else {
                 return Ok(NEVER_STARTED.into());
             };
             resumption = Some(turn);
+        }
+        if self.row.term_in_store().is_none() {
+            persist(|| queue.outdate_backups()).await;
         }
         let permit = queue.starts.acquire().await;
         let mut assignment = self.assignment(mode).await?;
@@ -423,7 +428,7 @@ impl Supervisor {
         }
         self.spend_again().await;
         let (starter, release) = (queue.clone(), self.row.release.clone());
-        let root = blocking(move || starter.start_root(&assignment, submitted_at, &program, &release)).await?;
+        let root = blocking(move || starter.start_root(&assignment, may_have_begun, &program, &release)).await?;
         drop(permit);
         resumption.into_iter().for_each(|it| it.end_once_begun(self.folder.clone()));
         // The run's folder exists now, for those who follow its files.
@@ -556,20 +561,8 @@ impl Supervisor {
     async fn park(&self, ending: Option<f64>) {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
         self.save_for_reuse(false).await;
-        self.pack_outputs(RunStatus::Waiting).await;
         let (waits_for, until) = waiting::describe(&approvals);
         self.change(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
-    }
-
-    /// For a moved run that is about to get this status. Other replicas lack its folder.
-    async fn pack_outputs(&self, status: RunStatus) {
-        let pack = || {
-            let (run, folder) = (crate::model::Run { status, ..self.row.run.clone() }, self.folder.clone());
-            blocking(move || crate::packed_outputs::PackedOutputs::save(&run, &folder, &run.state))
-        };
-        if self.row.has_home {
-            persist(pack).await;
-        }
     }
 
     async fn mourn(&mut self, how: &str, ending: Option<f64>) {
@@ -590,7 +583,6 @@ impl Supervisor {
             _ => (status, message),
         };
         self.save_for_reuse(status == Status::Succeeded).await;
-        self.pack_outputs(RunStatus::Ended(status)).await;
         if let Some(term) = self.row.term_in_store().filter(|_| status == Status::Succeeded) {
             // A download needs this proof, which a root may have failed to leave.
             let success = Outcome::new(status, &*message);

@@ -54,7 +54,6 @@ on_both!(
     a_term_that_has_ended_changes_nothing,
     an_operation_whose_answer_was_lost_can_be_repeated,
     an_outage_expires_nobody_who_comes_back,
-    a_run_with_a_home_is_claimed_only_there,
     a_search_takes_any_text_as_text,
     the_pages_of_any_search_hold_just_the_runs_that_match,
     a_priority_counts_within_a_team_but_not_within_a_group,
@@ -241,20 +240,6 @@ async fn an_outage_expires_nobody_who_comes_back([database, _]: Both<'_>) -> Res
         Ok(())
     };
     database.heartbeat(test).await
-}
-
-async fn a_run_with_a_home_is_claimed_only_there([database, _]: Both<'_>) -> Result {
-    let test = |db: &dyn Db| {
-        add(db, "tied")
-            .and_then(|()| db.execute("UPDATE runs SET home = 'here'", &[]))
-            .and_then(|()| add(db, "free"))?;
-        replicas::heartbeat(db, "there", 1.0, &mut Witness::default())?;
-        assert_eq!(ids(&claim_all(db, "there")?), ["free"]);
-        assert_eq!(ids(&claim_all(db, "here1")?), ["tied"]);
-        assert_eq!((rows::count_orphans(db, "there")?, rows::count_orphans(db, "here2")?), (0, 1));
-        Ok(())
-    };
-    database.write(test).await
 }
 
 async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {

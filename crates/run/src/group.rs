@@ -1,0 +1,111 @@
+//! A run's place in its group, and the group's *note*, which says whether the run may still act. Every call blocks.
+//!
+//! The note is a folder beside the states, or a prefix in their bucket, so no restore of a queue takes it back. It has an
+//! entry `NUMBER-ID` for each run that has got its turn or has superseded the others. Entries are only added, and removed by a
+//! later run, so a write that lands late can't bring an earlier run back.
+
+use offshoot_graph::Location;
+use offshoot_s3::notes;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::{fs, io};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Place {
+    pub group: String,
+    pub note: Note,
+    pub member: Member,
+}
+
+/// A later run of the group is greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    pub number: u64,
+    /// At its service.
+    pub id: String,
+}
+
+/// A path or a URL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note(pub String);
+
+impl Place {
+    /// The id of the group's latest run, if that is a later one. A run's own entry is written before it gets a root, so an
+    /// empty note has been moved or removed, and proves nothing.
+    pub fn superseder(&self) -> io::Result<Option<String>> {
+        let latest = self.note.members()?.pop().ok_or_else(|| io::Error::other("it has been moved or removed"))?;
+        Ok((latest > self.member).then_some(latest.id))
+    }
+
+    pub fn superseded_by(&self, later: &str) -> String {
+        format!("run {later} of the group `{}` has superseded it, and this one could undo that", self.group)
+    }
+
+    pub fn unreadable(&self, error: io::Error) -> String {
+        format!("cannot tell from `{}` whether a later run of the group `{}` has run: {error}", self.note.0, self.group)
+    }
+}
+
+impl Note {
+    /// Oldest first.
+    pub fn members(&self) -> io::Result<Vec<Member>> {
+        let names = match self.folder().map(fs::read_dir) {
+            None => notes::list(&self.0).map_err(io::Error::other)?,
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Some(files) => files?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect::<io::Result<_>>()?,
+        };
+        let parse = |name: &String| {
+            let (number, id) = name.split_once('-')?;
+            Some(Member { number: number.parse().ok()?, id: id.into() })
+        };
+        let mut members = Vec::from_iter(names.iter().filter_map(parse));
+        members.sort();
+        Ok(members)
+    }
+
+    /// Returns once the entry is durable.
+    pub fn add(&self, member: &Member) -> io::Result<()> {
+        let Some(folder) = self.folder() else {
+            return notes::write(&self.entry(member), b"yes".into()).map_err(io::Error::other);
+        };
+        offshoot_os::create_private_dir(folder)?;
+        fs::File::create(self.entry(member))?.sync_all()?;
+        // It and the folder of all notes may be new.
+        folder.ancestors().take(3).try_for_each(offshoot_os::sync_dir)
+    }
+
+    /// An entry that stays does no harm.
+    pub fn remove(&self, member: &Member) -> io::Result<()> {
+        match self.folder() {
+            Some(_) => fs::remove_file(self.entry(member)),
+            None => notes::remove(&self.entry(member)).map_err(io::Error::other),
+        }
+    }
+
+    fn folder(&self) -> Option<&Path> {
+        (!Location::is_object(self.0.as_bytes())).then(|| Path::new(&self.0))
+    }
+
+    fn entry(&self, Member { number, id }: &Member) -> String {
+        format!("{}/{number}-{id}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_latest_run_may_act_whatever_the_order_of_the_writes() {
+        let data = tempfile::tempdir().unwrap();
+        let note = Note(data.path().join("groups/site").to_str().unwrap().into());
+        let [old, new] = [(9, "old"), (10, "new")].map(|(number, id)| Place {
+            group: "site".into(),
+            note: note.clone(),
+            member: Member { number, id: id.into() },
+        });
+        assert!(old.superseder().is_err());
+        note.add(&new.member).and_then(|()| note.add(&old.member)).unwrap();
+        assert_eq!([&old, &new].map(|it| it.superseder().unwrap()), [Some("new".into()), None]);
+    }
+}
