@@ -154,3 +154,51 @@ fn asks_are_made_for_a_late_core_until_it_is_stuck() {
     };
     assert_eq!((3..60).step_by(3).filter(asked_at).last(), Some(27));
 }
+
+fn vouch(root: &Leases, now: u64, from: EngineId, contact: u64) -> Vec<(EngineId, u64, u64)> {
+    grants(root.handle(at(now), peer(from), &Message(Body::Lease(Lease::Vouch { sent: at(now), contact: at(contact) }))))
+}
+
+/// Engines 1, 2 and 3, each below the one before. The first two have vouched until 8 s and 9 s.
+fn root_of_chain() -> Leases {
+    let root = parent();
+    [(1, None), (2, Some(1)), (3, Some(2))].into_iter().for_each(|(engine, parent)| root.place(engine, parent));
+    assert_eq!((vouch(&root, 1, 1, 8), vouch(&root, 1, 2, 9)), (vec![], vec![(2, 1, 7)]));
+    root
+}
+
+#[test]
+fn the_root_grants_up_to_the_earliest_contact_above_and_again_when_that_is_later() {
+    let root = root_of_chain();
+    assert_eq!(vouch(&root, 2, 3, 12), [(3, 2, 6)]);
+    assert_eq!(vouch(&root, 3, 1, 13), [(2, 1, 10), (3, 2, 7)]);
+}
+
+#[test]
+fn the_root_grants_nothing_below_an_engine_that_it_has_let_go() {
+    let root = root_of_chain();
+    root.close(1);
+    assert_eq!((vouch(&root, 2, 1, 12), vouch(&root, 2, 3, 12)), (vec![], vec![]));
+}
+
+#[test]
+fn a_deep_engine_stops_before_another_root_could_start_commands() {
+    let root = root_of_chain();
+    _ = root.hold_run_until(at(1), at(5));
+    assert_eq!(vouch(&root, 2, 3, 12), [(3, 2, 3)]);
+    assert_eq!(grants(root.hold_run_until(at(3), at(13))), [(3, 2, 6)]);
+}
+
+#[test]
+fn a_deep_engine_vouches_by_the_quickest_word_from_the_root_and_takes_no_more_than_its_contact() {
+    let (deep, parent) = (child(), 2);
+    deep.on_adopted(peer(parent), DEEP_MIN, LEASE);
+    // The root's clock is 100 s ahead. Its first grant takes 1 s, and its second 3 s.
+    for (made, now) in [(101, 2), (102, 5)] {
+        let grant = Lease::Grant { sent: at(1), length: LEASE, at: at(made) };
+        assert_eq!(deep.on_message(at(now), peer(ROOT), &grant).until, None);
+    }
+    let sent = grant(&deep, 7, parent, 6, 1).messages;
+    assert!(matches!(sent[..], [(_, Message(Body::Lease(Lease::Vouch { contact, .. })))] if contact == at(115)));
+    assert_eq!(grant(&deep, 8, ROOT, 7, 10).until, Some(at(16)));
+}
