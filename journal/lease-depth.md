@@ -90,6 +90,11 @@ many short stops of every engine. Before the change, stops of 0.15 to 0.45 s los
 stops of up to 0.3 s that included the root lost 61 of 24 levels. Now none is lost. The checker of leases knows the second way, from the
 flow of messages alone.
 
+Eight faults were planted in the new code, one at a time. Six broke the checker in the deep tree's seeds: no cut to the engine's own contact,
+a contact that counts from the grant's arrival, a limit from the parent alone, none on the way down, a vouch taken as of its arrival,
+and a root's clock read 30 ms late. Answering the vouch of the root's child went round in circles. Ignoring a successor of the root is
+caught only by a unit test, since the simulator has no two roots at once.
+
 ## What a starved machine still does
 
 The busy tree was pinned to 4 cores beside 8 spinners. When those cores were its own, the least that any engine had left at a renewal

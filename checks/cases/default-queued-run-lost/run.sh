@@ -10,5 +10,5 @@ serve 7411; serve 7410
 for n in control queued; do "$OFFSHOOT" submit p.flow d="$W" n=$n --lease 2s > $n.id || exit 99; done
 until_ '[ -e began ]'; sleep 3; { kill -9 $LAST $(grep -h . d7410/runs/*/root.pid); wait $LAST; } 2> said; rm -r d7410; touch go
 until_ 's3 GET test/control -f'
-for _ in $(seq 10); do got=$(s3 GET test/queued -f) && break; sleep 1; done
+eventually 'got=$(s3 GET test/queued -f)'
 echo "expected: the standby runs it; got: ${got:-no output}, and $(grep -c $(cat queued.id) 7411.log) lines of its log name the run"; [ -n "$got" ]

@@ -17,5 +17,5 @@ serve 7420 busy 2; a2=$LAST; serve 7421 busy 1; b2=$LAST; submit 7421 other2; su
 lose $a1 7410; lose $a2 7420; until_ 'grep "takes over" 7411.log && grep "takes over" 7421.log'
 sleep 4; lose $b1 7411; lose $b2 7421; serve 7412 control 9; serve 7422 busy 9; touch go
 until_ 's3 GET test/out/control -f && s3 GET test/out/other2 -f'
-for _ in $(seq 20); do got=$(s3 GET test/out/busy -f) && break; sleep 1; done
+eventually 'got=$(s3 GET test/out/busy -f)'
 echo "expected: the third service finishes the run, which had saved an output; got: ${got:-it never takes that run over}"; [ -n "$got" ]

@@ -25,5 +25,5 @@ touch control-7410.go; a=7410; until_ "runs /$(cat control.id) | grep succeeded"
 each 'end $b.pid d$b/runs/*/root.pid'
 each 'until_ "grep \"takes over\" $a.log"; sleep 2; touch $n-$a.go $n-$b.go'
 until_ 's3 GET test/out/control -f && s3 GET test/out/busy-7421 -f'
-for _ in $(seq 20); do got=$(s3 GET test/out/busy -f) && break; sleep 1; done
+eventually 'got=$(s3 GET test/out/busy -f)'
 echo "expected: the surviving service finishes the run; got: ${got:-$(runs /$(cat busy.id) | jq -r '.status + ": " + .message')}"; [ -n "$got" ]

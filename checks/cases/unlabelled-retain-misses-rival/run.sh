@@ -16,7 +16,7 @@ F
     rm -rf at mount/out a b; mkdir at mount/out
     bg "$OFFSHOOT" run -q p.flow at="$W/at" who=a later=3 --state a 2> /dev/null; a=$LAST
     bg "$OFFSHOOT" run -q p.flow at="$W/at" who=b later=0 --state b 2> /dev/null; b=$LAST
-    until_ '[ -e at/a-began -a -e at/b-began ]'; sleep 1; touch at/a-first; until_ 'grep a out/0.ts'; sleep 1
+    until_ '[ -e at/a-began -a -e at/b-began ]'; sleep 1; touch at/a-first; until_ 'grep a out/0.ts && grep output_acknowledged a/events.jsonl'
     touch at/b-first at/b-rest; wait $b; rb=$?; seen=$(cat out/0.ts)
     touch at/a-rest; wait $a; ra=$?
 }

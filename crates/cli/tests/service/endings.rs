@@ -1,10 +1,13 @@
 //! A root that no service started can always be stopped, harms nothing of the user's, and gives advice that works.
 
+use crate::relay::{mentions, relay};
 use crate::support::{CLEANING, Process, Service, assert_contains, eventually};
 use offshoot_core::Request;
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 fn start(place: &Service, words: &[&str]) -> Process {
     Process(place.offshoot(words).stderr(Stdio::null()).spawn().unwrap())
@@ -194,4 +197,23 @@ fn a_run_whose_own_folder_has_outputs_expires_only_once_they_are_fetched() {
     service.command(&["submit", "p.flow", "--upload=in", "--key=k", "--download=got"], 0);
     await_metric("offshoot_runs_expired_total 1");
     assert!(!service.run_path(&id, "").exists());
+}
+
+#[test]
+fn a_download_asks_nothing_of_a_run_that_it_has_let_expire() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { read("in") | write("out") }"#);
+    service.write("in", "kept");
+    let is_fetched = Arc::new(AtomicBool::new(false));
+    let (seen, asked_later) = (is_fetched.clone(), Arc::new(AtomicBool::new(false)));
+    let noted = asked_later.clone();
+    let url = relay(&service.url, move |is_request, piece| {
+        if is_request && mentions(piece, " /v1/runs/") {
+            noted.fetch_or(seen.fetch_or(mentions(piece, "/fetched "), SeqCst), SeqCst);
+        }
+        true
+    });
+    let mut submit = service.offshoot(&["submit", "p.flow", "--upload=in", "--download=got", "--service", &url]);
+    assert!(submit.env("OFFSHOOT_SERVICE_TOKEN", service.token()).status().unwrap().success());
+    assert_eq!((&*service.read("got/out"), is_fetched.load(SeqCst), asked_later.load(SeqCst)), ("kept", true, false));
 }

@@ -139,8 +139,8 @@ fn a_commands_files_have_the_times_of_one_attempt() {
         let folder = Folder::new();
         let body = format!(
             r#"let build = sh('''
-                echo a > a; head -c 200000000 /dev/zero > m; echo z > z; tally build
-                if [ -e "$PLACE/second" ]; then touch -d 2020-01-01 a z; else touch -d 2010-01-01 a z; fi
+                echo a > a; head -c 200000000 /dev/zero > m; echo z > z
+                if [ -e "$PLACE/second" ]; then touch -d 2020-01-01 a z; else touch -d 2010-01-01 a z; fi; tally build
             ''', env: {{ PLACE: "{}" }}, keep: ["*"], repeatable: {repeatable}) on engine()
             let gate = sh("hold gate") | file("gate")
             sh("date -r a +%Y; date -r z +%Y", files: concat(build.files | take(1), gate, build.files | skip(1))) | stdout()"#,
