@@ -103,3 +103,24 @@ costs no CPU, and shows rare races within a few turns. The counts are with such 
 | `a_death_in_a_late_item…` | 1 of 8 | It killed the engine before the earlier output had arrived. It now waits for that: 0 of 248. |
 | `a_root_that_stands_still_as_it_starts…` | 3 of 4, with stalls of 1 s | It killed the service before that had noted the root's id. It now reads the id first, as does `runs_that_a_lost_heir…`. |
 | The page's "an attempt that printed nothing…" | 1 of 14 | It pressed Cancel on the view that it had left, which is [page-drops-early-cancel](bugs/page-drops-early-cancel.md). It now waits for the new view. |
+
+## Stalled threads again, for 0.5.0
+
+The same kind of library made each thread of the product sleep for up to 250 ms after one call in 30, on a machine at a load of 55 to 190.
+Each of these ran once so: the tests of `runs` and `service` with their ignored ones, and all cases. The storms, the busy trees and those under
+`strace`, Wine or a browser were left out. The tests of `commands`, `link` and the command line had stalls of 150 ms.
+
+| Test | Cause, and change |
+|---|---|
+| `a_run_whose_own_folder_has_outputs_expires_only…` | [download-outruns-own-expiry](bugs/download-outruns-own-expiry.md) |
+| STALLSLOW that move a great deal | They passed their 120 s. The three whose progress was read were advancing steadily. The limit is unchanged. |
+
+Reading the tests' sleeps found few that can fail a test. Most give a fault its length, or give something that must not happen the time to.
+
+| Test | Change |
+|---|---|
+| `a_commands_files_have_the_times_of_one_attempt` | Its command reported before it had looked for a file that the test writes 1 s later. It now reports afterwards. |
+| `unlabelled-retain-misses-rival`, `switchover-reads-old-primary` | Each waits for an event, where it slept for 1 s. |
+| Four cases whose bug is that something never happens | They gave up after 5 to 20 s, and now have the 40 s of every other wait. |
+| `what_a_moved_command_prints…`, which failed once among 32 threads | [move-overtakes-command-start](bugs/move-overtakes-command-start.md) |
+| `check_busy_tree` | It [plants its own load](lease-depth.md#what-a-starved-machine-still-does), of 8 spinners on 8 cores, and runs in the quiet phase. With its cores to itself it passed 4 of 4. Beside a load of 170 it passed 2 of 4. |

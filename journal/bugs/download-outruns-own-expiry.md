@@ -1,10 +1,9 @@
 # download-outruns-own-expiry
 
-Status: open
-Part: 3
-Summary: With `--keep-for 1s`, a sound download failed once in 16 on a stalled machine.
+Status: fixed
 
-- **Found by** a model, running `checks/cases/failed-download-counts-as-fetched` with stalled threads.
-- **How it showed.** With `--keep-for 1s`, a sound download failed once in 16 on a stalled machine.
-- **Likely cause.** From reading: `submit` says that it has fetched the outputs before `check_seams` and `check_stdout`, so the run can expire in between.
-- **Test.** None shows it at will.
+- **Found by** a model, running tests with stalled threads.
+- **How it showed.** With `--keep-for 1s`, a sound `submit --download` failed with 404, once in 16 on a stalled machine.
+- **Cause.** It said that it had fetched the outputs before it checked the run's `stdout`, so the run could expire in between.
+- **Fix.** Those checks come first. Their failure is still reported after the download.
+- **Test.** `a_download_asks_nothing_of_a_run_that_it_has_let_expire`.
