@@ -136,8 +136,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
         if args.wait || args.download.is_some() {
-            wait(&client, &id, printed, args.download.as_deref()).await?;
-            if is_submitted { client.check_stdout(&id).await.map_err(Error::failed) } else { Ok(()) }
+            wait(&client, &id, printed, is_submitted, args.download.as_deref()).await
         } else {
             crate::print(id + "\n")
         }
@@ -145,13 +144,21 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 }
 
 /// Like `resume`, it leaves out what was `printed` on each stream before the run was resumed.
-async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&Path>) -> Result {
+async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool, download: Option<&Path>) -> Result {
     say!("following run {id}");
     let mut stdout = Printing::new(RunFile::Stdout, printed[0], Patient(io::stdout()));
     let mut stderr = Printing::new(RunFile::Stderr, printed[1], Patient(io::stderr()));
     // The run has been accepted, so no status may say that nothing ran.
     let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
     let Run { status, message, .. } = client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
+    // Before the download, after which the run may expire.
+    let mut checked = Ok(());
+    if status == RunStatus::Ended(Status::Succeeded) {
+        checked = client.check_seams(id, &stdout).await;
+        if is_submitted && checked.is_ok() {
+            checked = client.check_stdout(id).await;
+        }
+    }
     let downloaded = match download {
         Some(folder) => client.download(id, folder).await,
         None => Ok(0),
@@ -164,7 +171,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], download: Option<&
         _ => {}
     }
     match serde_json::from_value(serde_json::json!(status)) {
-        Ok(Status::Succeeded) => downloaded.and(client.check_seams(id, &stdout).await).map_err(Error::failed),
+        Ok(Status::Succeeded) => downloaded.and(checked).map_err(Error::failed),
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
             let way = format!("\nTo carry on in the service: offshoot submit --resume {id}");

@@ -156,7 +156,11 @@ fn asks_are_made_for_a_late_core_until_it_is_stuck() {
 }
 
 fn vouch(root: &Leases, now: u64, from: EngineId, contact: u64) -> Vec<(EngineId, u64, u64)> {
-    grants(root.handle(at(now), peer(from), &Message(Body::Lease(Lease::Vouch { sent: at(now), contact: at(contact) }))))
+    grants(root.handle(
+        at(now),
+        peer(from),
+        &Message(Body::Lease(Lease::Vouch { sent: at(now), contact: at(contact) })),
+    ))
 }
 
 /// Engines 1, 2 and 3, each below the one before. The first two have vouched until 8 s and 9 s.
