@@ -113,7 +113,7 @@ Each of these ran once so: the tests of `runs` and `service` with their ignored 
 | Test | Cause, and change |
 |---|---|
 | `a_run_whose_own_folder_has_outputs_expires_only…` | [download-outruns-own-expiry](bugs/download-outruns-own-expiry.md) |
-| STALLSLOW that move a great deal | They passed their 120 s. The three whose progress was read were advancing steadily. The limit is unchanged. |
+| Seven that move a great deal, such as `the_diamond_finishes` | They passed their 120 s. Five were seen to advance, and two have no output until their end. The limit is unchanged. |
 
 Reading the tests' sleeps found few that can fail a test. Most give a fault its length, or give something that must not happen the time to.
 
