@@ -74,3 +74,13 @@ visit to a step's folders, and each hit of 4 MiB or more, two small reads of the
 A file kept its inode from run to run, and a bind mount of it shows in no time or lease. Now a command gets copies, made with `copy_file_range` on up to eight
 threads. Where the disk lacks room for both, the command gets the tree and it isn't kept. `shared` files and sandboxes still borrow, so the return of used
 trees stays for them.
+
+Measured on ext4, in a debug build on a busy machine of 32 cores, three times each way in turn:
+
+| Tree | Lending, and taking back | Copying | Removing the command's folder: lent, copied |
+|---|---|---|---|
+| 60,000 files of 5 KB | 0.07 to 0.12 s, and 0.84 to 0.96 s | 0.55, 0.61 and 1.34 s | 0.5 to 2.1 s, and 1.6, 1.9 and 12.2 s |
+| 4 files of 128 MiB | 4 ms, and 5 ms | 0.21 to 0.24 s | Under 0.03 s, and under 0.08 s |
+
+So a command starts about half a second later for each 60,000 files or each gigabyte, and with small files its result comes no later. The folder is removed after
+the result is given. A disk that shares blocks wasn't measured.
