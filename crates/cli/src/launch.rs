@@ -215,8 +215,9 @@ impl Ready {
         }
         let mut cache = offshoot_run::cache::results(&record.sources.main, &options, &record.working_directory);
         cache.repositories = offshoot_run::repositories::addresses(&program, &arguments);
-        let platform = record.platform.clone().unwrap_or_else(Platform::own);
-        let is_pinned = cache.fleet.is_some() && program.pin_cached_hand_offs(&platform);
+        if cache.fleet.is_some() {
+            program.pin_cached_hand_offs(&record.platform.clone().unwrap_or_else(Platform::own));
+        }
         offshoot_lang::fit_to_arguments(&mut program, &arguments);
         if group.is_some() || briefing.as_ref().is_some_and(|briefing| briefing.is_in_group) {
             program.ensure_finally();
@@ -270,11 +271,6 @@ impl Ready {
         let outcome = root.run(launch).map_err(Error::invalid);
         if let Some(progress) = progress {
             progress.finish(outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::Succeeded));
-        }
-        if is_pinned && outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::NoEngine) {
-            say!(
-                "a hand-off with `cache: true` asks for {platform}, as on the first root. If the fleet differs, give it `os` and `arch`"
-            );
         }
         outcome
     }

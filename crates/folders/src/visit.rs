@@ -281,7 +281,11 @@ impl Visit {
         let is_checked = objection.is_none() && can_run_again;
         let lacking = Expected::all(&made, inputs, &products.withheld_from(&whole, inputs, false), false);
         if let Some(path) = products.first_needed(&lacking) {
-            objection.get_or_insert(format!("they were made with {}, which doesn't come back", shown(path)));
+            let why = format!("they were made with {}, which doesn't come back", shown(path));
+            if objection.is_none() && !self.wish.trusts_all() {
+                self.tell_root(format!("{why}. Build it inside them, and name it in full in `keep`"));
+            }
+            objection.get_or_insert(why);
             start_empty_for(&objection)?;
         }
         let lacks_report = !lacking.is_empty();
@@ -435,8 +439,13 @@ impl Visit {
             "they won't come back, since it left {strays}, which they may count on. Have it remove that, or list its folder: \
              in `dependency_folders` if it is only fetched, and otherwise in `cache_folders`"
         );
-        _ = (self.line)(Request::Withhold { step_name: self.wish.step_name.clone(), why: why.clone() });
+        self.tell_root(why.clone());
         Ok(Some(why))
+    }
+
+    /// Has `status` say why its `cache_folders` are withheld.
+    fn tell_root(&self, why: String) {
+        _ = (self.line)(Request::Withhold { step_name: self.wish.step_name.clone(), why });
     }
 
     /// Gives what the command has left in its folders.

@@ -23,8 +23,8 @@ fn bodies(op: &Op) -> Vec<GraphId> {
 
 impl Program {
     /// Has each hand-off with a cached command ask for `platform`, where it names no other. So do the other hand-offs to its named
-    /// pool, since they share engines. Says whether any may get a part of that.
-    pub fn pin_cached_hand_offs(&mut self, platform: &Platform) -> bool {
+    /// pool, since they share engines.
+    pub fn pin_cached_hand_offs(&mut self, platform: &Platform) {
         let (has_cached, variables) = (self.graphs_with_cached_commands(), self.pool_names());
         let pools = |graph: usize, node: &Node| match &node.op {
             Op::Scope { place: Place::Pool { named: Some(name), .. }, .. } => names_in(name, &variables[graph]),
@@ -33,16 +33,13 @@ impl Program {
         let is_cached = |node: &Node| matches!(node.op, Op::Scope { body, .. } if has_cached[body as usize]);
         let nodes = self.graphs.iter().enumerate().flat_map(|(id, graph)| graph.nodes.iter().map(move |it| (id, it)));
         let pinned = Names::from_iter(nodes.filter(|(_, it)| is_cached(it)).flat_map(|(id, it)| pools(id, it)));
-        let mut has_pinned = false;
         for (id, graph) in self.graphs.iter_mut().enumerate() {
             for node in graph.nodes.iter_mut().filter(|it| is_cached(it) || !pools(id, it).is_disjoint(&pinned)) {
                 if let Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. } = &mut node.op {
-                    has_pinned |= !matches!((&needs.os, &needs.arch), (Some(Expr::Const(_)), Some(Expr::Const(_))));
                     needs.default_to(platform);
                 }
             }
         }
-        has_pinned
     }
 
     /// By graph. Those in a further hand-off don't count.

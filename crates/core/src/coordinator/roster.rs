@@ -2,6 +2,7 @@
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::Path;
+use crate::plan::{Contents, Step};
 use crate::wire::FromRoot;
 use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, DormancyOrder, EngineId, Notice, Order, Past, Want};
@@ -11,6 +12,8 @@ use std::collections::BTreeSet;
 const PARENT_HAS_MOVED: &str = "an engine above it has moved";
 /// A woken runner is sent away as an orphan too, so that it lies dormant again for the next parent.
 const WOKEN_IN_VAIN: &str = "the engine that asked for it no longer wants it";
+const PINNED_ADVICE: &str = "\nWith an orchestrator, a hand-off with `cache: true` asks for the first root's kind of machine. \
+    If the fleet differs, give it `os` and `arch`";
 
 /// Word of an engine's progress waits for its own beat and then for its parent's, each a quarter of a lease.
 pub(super) fn quiet_time(lease: Time) -> Time {
@@ -174,7 +177,11 @@ impl Coordinator {
         true
     }
 
-    fn end_for_lack_of_engine(&mut self, subgraph: String, message: String) {
+    fn end_for_lack_of_engine(&mut self, subgraph: String, mut message: String) {
+        let is_cached = |step: &Step| step.contents.has(Contents::CACHED) && step.contents.has(Contents::HAND_OFF);
+        if self.plans[&0].own_steps().any(is_cached) {
+            message += PINNED_ADVICE;
+        }
         let outcome = match self.full_spool.take().filter(|(_, at)| self.now < *at + self.settings.lease) {
             Some((producer, _)) => {
                 let why = format!(

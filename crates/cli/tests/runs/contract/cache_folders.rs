@@ -191,6 +191,15 @@ fn they_come_back_only_if_the_success_left_nothing_outside_them() {
 }
 
 #[test]
+fn status_names_a_product_that_keeps_them_from_coming_back() {
+    let folder = Folder::new();
+    let body = format!(r#"sh('''{COUNT}; touch app''', cache_folders: ["target"], keep: ["app"]).stdout | stdout()"#);
+    let [_, second] = [(); 2].map(|()| start(&folder, &body, "").succeeds());
+    let told = folder.status(&second.state)["cache"]["withheld_folders"][0]["reason"].to_string();
+    assert!(second.text().trim() == "1" && told.contains("`app`") && told.contains("`keep`"), "{told}");
+}
+
+#[test]
 fn dependencies_come_back_whatever_was_left() {
     for others in ["", r#", cache_folders: ["build"]"#] {
         let folder = Folder::new();
