@@ -11,10 +11,13 @@ use std::path::Path;
 const PLACES: [&str; 3] = ["work", "home", "tmp"];
 const NAMED_MAX: usize = 5;
 
-/// Names the first few in `root`, each by its outermost new folder. `None` if there are none. What is `accounted` for doesn't count.
+/// Names the first few in `root`, each by its outermost new folder. `None` if there are none. What is `accounted` for doesn't count,
+/// and nor do the command's `pipes`.
 pub fn find(root: &Path, wish: &Wish, accounted: [&Tree; 3]) -> io::Result<Option<String>> {
     let known = accounted.iter().flat_map(|tree| tree.iter().map(|(path, _)| path)).chain(&wish.folders);
     let ways = BTreeSet::from_iter(known.flat_map(|path| ancestors(path).skip(1)));
+    let is_own_pipe =
+        |path: &Bytes| wish.command.pipes.iter().any(|name| path.strip_prefix(b"work/") == Some(name.as_bytes()));
     let (mut unlisted, mut strays) = (Vec::from(PLACES.map(Bytes::from)), BTreeSet::new());
     while let Some(folder) = unlisted.pop() {
         let children = match on_disk(root, &folder).read_dir() {
@@ -30,7 +33,7 @@ pub fn find(root: &Path, wish: &Wish, accounted: [&Tree; 3]) -> io::Result<Optio
                 let is_saved = holder.is_some_and(|(named, _)| *named != path || !wish.folders.contains(&path))
                     && (kind.is_file() || kind.is_symlink());
                 let is_trusted = holder.is_some_and(|(named, is_dependency)| is_dependency && *named != path);
-                strays.extend((!is_saved && !is_trusted && !is_accounted).then_some(path));
+                strays.extend((!is_saved && !is_trusted && !is_accounted && !is_own_pipe(&path)).then_some(path));
             } else if holder.is_some() || is_accounted || ways.contains(&path) {
                 unlisted.extend(wish.may_hold_stamps(&path).then_some(path));
             } else {

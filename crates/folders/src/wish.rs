@@ -15,6 +15,8 @@ pub struct Command {
     pub secrets: Vec<(String, Bytes)>,
     /// Whether it has `stdin` or `pipes`, which can't be compared before it starts.
     pub has_streams: bool,
+    /// The names of those `pipes` in its working folder.
+    pub pipes: Vec<String>,
     pub can_run_again: bool,
     pub emits: bool,
     pub products: Products,

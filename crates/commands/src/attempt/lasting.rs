@@ -39,6 +39,7 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command,
         hash: blake3::hash(&postcard::to_stdvec(&run).expect("plain data")).into(),
         secrets: variables.filter(|(_, value)| !value.is_empty() && spec.secrets.contains(value)).cloned().collect(),
         has_streams: spec.stdin || !spec.pipes.is_empty(),
+        pipes: spec.pipes.clone(),
         emits: !spec.emit.is_empty(),
         // Another attempt would carry on from this one's checkpoint, or hide its failure.
         can_run_again: !spec.once && !spec.live && spec.checkpoint_files.is_empty() && !gives_files_of_failure,

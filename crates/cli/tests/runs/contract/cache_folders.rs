@@ -180,7 +180,9 @@ fn they_come_back_only_if_the_success_left_nothing_outside_them() {
         let options =
             r#"cache_folders: ["target", "~/.tool"], dependency_folders: ["~/.deps/in"], reports: ["reports/*"]"#;
         let script = format!("tally ran >&2; {COUNT}; {script}; true");
-        let body = format!(r#"sh('''{script}''', files: read_files("src/**"), {options}) on engine() | stdout()"#);
+        let body = format!(
+            r#"sh('''{script}''', files: read_files("src/**"), pipes: (given: bytes("x")), {options}) on engine() | stdout()"#
+        );
         let [first, second] = [(); 2].map(|()| start(&folder, &body, "").succeeds());
         assert_eq!((second.text().trim(), folder.tally("ran")), (stray.map_or("2", |_| "1"), 2), "{script}");
         for told in ["logs", "status"].map(|verb| folder.ask(&format!("{verb} {}", first.state))) {
