@@ -21,6 +21,8 @@ child, by `CLONE_PARENT`, so statuses, tags and cgroups work unchanged. The guar
 
 ## The network
 
+This was the first choice. `slirp4netns` hid resets, and [a veth pair has replaced it](rule-command-ends.md#the-network).
+
 | Option | Why not, or why |
 |---|---|
 | The machine's network, with a firewall rule for the ids | `services` listen on loopback, where every other team would reach them |

@@ -24,6 +24,32 @@ The engine's timeout held a writing end of each output, to see whether it was fu
 - **A job in a step that keeps and reads nothing** is killed at once, as before.
 - **An endless command that prints little** waits for ever on a disk without its reserve, if it is `check: false` or `repeatable`. Its log says why. Any bound would fail a long, sound command.
 
+## The network
+
+`slirp4netns` ends a sandbox's connections and makes them anew. On 0.4.0 it turned 5 resets of 5 into clean ends, so `curl -f` saved a cut file. Each candidate then got 1,872 connections, of 0 to 40 MB, up and down, with
+quick and slow receivers. An upload ended with a half-close, and waited for the server's checksum.
+
+| Carrier | Resets passed on | Wrong or stalled | Closed |
+|---|---|---|---|
+| `slirp4netns` | None | None | Yes |
+| `pasta`, as in Debian 12 (March 2023) | 28 of 28 | 134 of 936 uploads got no right answer | No. A sandbox that sent from UDP port 8125 then got what the machine sent to 127.0.0.1:8125 |
+| A veth pair with `nft` (chosen) | 5 of 5 | None | Yes |
+
+A relay of our own behind a TUN device would leave the machine alone, but would be a few hundred lines of packet handling as root. It wasn't built.
+
+What closes a sandbox is in its own namespace, so a reload of the machine's firewall can't open it. Three things had been closed only by the relay's nature, and have rules now: 127.0.0.0/8 through
+`SO_BINDTODEVICE` where `route_localnet` is set, source ports below 1024, and the choice of a source port on the machine. Name servers that a sandbox can't reach get a stand-in, which also ends
+[sandbox-skips-local-name-server](bugs/sandbox-skips-local-name-server.md). A closed socket keeps its namespace until its bytes are sent, so the wait for unsent bytes went.
+
+The first version noted in the table which interfaces it had made forward. A flush lost that, and left the machine a router for good. The value 2 in the interface's own setting is now the record, so the next
+sandbox mends the table. A routing rule would outlast the flush, but can't let a later Docker's answers through.
+
+The price is on the machine: one table, forwarding on its interfaces, and a firewall that must let sandboxes out. `--isolate` refuses to start beside a forward chain whose policy drops them. It can't see
+`iptables-legacy`, or a chain that ends in a rule that rejects, as `firewalld`'s does. There a sandbox's connections fail. All of this was tried in private networks only, and not beside Docker.
+
+Forty commands one after another took 3.49, 3.37 and 3.51 s in a debug build, and 2.26, 1.78 and 1.85 s in 0.4.0's release build. So a sandbox starts up to 40 ms later, for five runs of `ip` and `nft`. Two hundred at a width of
+40 took 3.4 s and 3.3 s. The machine had a load of about 70.
+
 ## What it deleted and cost
 
 The judgement of readers by processor time and quiet, the pass for an idle one, the search of logs, and `HOLD_MAX`.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# With --isolate, a glob fails at a link to another uploaded folder, although nothing there matches. Needs root and slirp4netns.
+# With --isolate, a glob fails at a link to another uploaded folder, although nothing there matches. Needs root and nft.
 set -u
 OFFSHOOT=${OFFSHOOT:?}
 W=$(mktemp -d); chmod 755 "$W"; cd "$W" || exit 2

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A service is restarted with --isolate, or with an --allow withdrawn. It adopts the roots that are running as they are, so those go on
-# starting commands with no sandbox, and writing in the withdrawn folder. Needs root and slirp4netns.
+# starting commands with no sandbox, and writing in the withdrawn folder. Needs root and nft.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 (umask 077; echo private > private); mkdir -m 755 granted gates
 cat > command.flow <<'FLOW'

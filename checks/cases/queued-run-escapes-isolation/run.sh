@@ -1,6 +1,6 @@
 #!/bin/bash
 # A service with --isolate accepts a run. It is restarted without that option while the run is queued, and runs it as root with no
-# sandbox. A run that had begun is refused, and a replica doesn't start. Needs root and slirp4netns.
+# sandbox. A run that had begun is refused, and a replica doesn't start. Needs root and nft.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 (umask 077; echo private > private)
 cat > p.flow <<'FLOW'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The first of a machine's two name servers is down. Its programs ask the second, but a sandbox never does, so each command there
-# that looks a name up fails. Needs root, slirp4netns, python3 and isolate.
+# that looks a name up fails. Needs root, nft, python3 and isolate.
 [ -n "${HAS_OWN_MOUNTS:-}" ] || HAS_OWN_MOUNTS=1 exec unshare --mount --net bash "$0"
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 ip link set lo up && ip address add 10.77.0.1/32 dev lo && ip address add 10.77.0.2/32 dev lo || exit 99

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A machine has a mount below /etc, as a volume with settings or certificates is. A sandbox sees what lies beneath that mount, so its
-# command builds with other settings than the machine's, with exit 0. Needs root and slirp4netns.
+# command builds with other settings than the machine's, with exit 0. Needs root and nft.
 [ -n "${HAS_OWN_MOUNTS:-}" ] || HAS_OWN_MOUNTS=1 exec unshare --mount bash "$0"
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 mkdir -m 755 settings; echo "-DPRODUCTION" > settings/flags.conf; mount --bind settings /etc/opt || exit 99

@@ -103,7 +103,7 @@ mod tests {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct IsolationOptions {
-    /// Keep teams from each other and from this machine, and refuse what can't be. It needs Linux, root and slirp4netns
+    /// Keep teams from each other and from this machine, and refuse what can't be. It needs Linux, root, `ip` and `nft`
     #[arg(long, help_heading = "Isolation")]
     pub isolate: bool,
     /// A folder of this machine that all isolated commands may read, such as /opt/tools. It can be given many times

@@ -76,3 +76,21 @@ fn resends_that_the_other_machine_already_had_are_not_losses() {
         assert_eq!(after(15, 10).lost_bytes_since(&after(10, 10)), 5 * 1400, "old duplicates hide no new loss");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_call_counts_only_while_its_caller_waits() {
+    use std::os::unix::fs::OpenOptionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    let (path, runtime) = (folder.path().join("pipe"), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    let mut pipe = offshoot_os::supervise::CallPipe::new(&path).unwrap();
+    let caller = std::fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(&path).unwrap();
+    let call = runtime.block_on(pipe.call()).unwrap();
+    assert!(call.is_awaited());
+    drop(caller);
+    // Another test's child may have it until its exec.
+    assert!((0..10_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        !call.is_awaited()
+    }));
+}

@@ -62,8 +62,9 @@ fn a_pod_has_the_digest() {
 }
 
 #[test]
-#[ignore = "needs root, mkfs.ext4, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, mkfs.ext4, nft, docker-registry and a static busybox"]
 fn a_host_holds_disk_with_a_file_system() {
+    crate::own_network::enter();
     let site = Site::new(ROOT);
     site.push_version("one");
     let (_orchestrator, url) = orchestrator(&site, "");

@@ -27,8 +27,9 @@ const HOOK: &str = r#"bundle=$(sed 's/.*"bundle":"\([^"]*\)".*/\1/')
     ln -s /drivers/gpu/driver.1 "$(sed 's/.*"path":"\([^"]*\)".*/\1/' "$bundle/config.json")/$NAME""#;
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_container_gets_its_gpu_and_the_driver() {
+    crate::own_network::enter();
     let script =
         "echo $(cat /linked /opt/gpu/driver.1) $CARD ${CUDA_VISIBLE_DEVICES-all} $(head -c 3 /dev/cards/* | wc -c)";
     for (user, isolate, found) in [(ORDINARY_USER, "", "dd one 1 0\n"), (ROOT, "--isolate", "dd one all 3\n")] {

@@ -14,6 +14,7 @@ mod fleets;
 mod git_server;
 mod gpus;
 mod layers;
+mod own_network;
 #[path = "../places/mod.rs"]
 mod places;
 mod pulling;

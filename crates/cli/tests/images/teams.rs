@@ -51,12 +51,8 @@ fn serve_web(listener: TcpListener, asked: &Mutex<Vec<String>>) {
 
 impl Teams {
     fn new() -> Self {
-        // SAFETY: it takes only a number, and moves only this thread, with all that it starts.
-        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0);
-        shell(
-            "/".as_ref(),
-            &format!("ip link set lo up; ip address add {OUTSIDE} dev lo; ip address add {LINK_LOCAL} dev lo"),
-        );
+        crate::own_network::enter();
+        shell("/".as_ref(), &format!("ip address add {OUTSIDE} dev lo; ip address add {LINK_LOCAL} dev lo"));
         let (site, listener) = (Site::new(ROOT), TcpListener::bind("0.0.0.0:0").unwrap());
         let (port, asked) = (listener.local_addr().unwrap().port(), Arc::<Mutex<_>>::default());
         let noted = asked.clone();
@@ -149,7 +145,7 @@ fn survey() -> String {
 const FOUND: &str = "tools 192.0.2.1 temporary users end\n";
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_served_command_finds_nothing_of_its_machine() {
     let mut teams = Teams::new();
     let unisolated = teams.site.output(&teams.filled(&survey().replace("can ", "# ")), "");
@@ -162,7 +158,7 @@ fn a_served_command_finds_nothing_of_its_machine() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_host_isolates_any_run() {
     let mut teams = Teams::new();
     let options = format!("--orchestrator {}", teams.add_host("--isolate --expose $HERE/tools"));
@@ -176,7 +172,7 @@ fn a_host_isolates_any_run() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn what_cannot_be_isolated_is_refused() {
     let mut teams = Teams::new();
     let (_orchestrator, url) = orchestrator(&teams.site, "");
@@ -193,7 +189,7 @@ fn what_cannot_be_isolated_is_refused() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn sources_sinks_and_secrets_keep_to_the_teams_places() {
     let mut teams = Teams::new();
     teams.serve("--allow red=s3://bucket/red");
@@ -249,7 +245,7 @@ fn sources_sinks_and_secrets_keep_to_the_teams_places() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_team_has_only_its_own_runs_and_cache() {
     let mut teams = Teams::new();
     teams.serve("");
@@ -273,7 +269,7 @@ fn a_team_has_only_its_own_runs_and_cache() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn commands_work_in_a_sandbox_as_they_do_outside() {
     let mut teams = Teams::new();
     let options = format!("--grace 5m --orchestrator {}", teams.add_host("--isolate"));
@@ -298,7 +294,7 @@ fn commands_work_in_a_sandbox_as_they_do_outside() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_command_whose_network_is_killed_runs_again() {
     let mut teams = Teams::new();
     let options = format!("--orchestrator {}", teams.add_host("--isolate --expose $HERE/tools"));
@@ -309,14 +305,14 @@ fn a_command_whose_network_is_killed_runs_again() {
     let run = teams.site.start(&teams.filled(&body), &format!("{options} --events events"));
     wait_for(|| teams.asked.lock().unwrap().pop());
     let host = teams.servers[1].id();
-    teams.site.shell(&format!("kill -9 $(pgrep -x slirp4netns -P $(pgrep -d , -P {host})); touch tools/go"));
+    teams.site.shell(&format!("kill -9 $(pgrep -x osh-network -P $(pgrep -d , -P {host})); touch tools/go"));
     run.ends_with(0);
     assert_eq!(teams.site.text("out"), "0");
     assert_eq!(teams.site.shell("grep -c command_started events"), "2\n");
 }
 
 #[test]
-#[ignore = "needs root, FUSE, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, FUSE, nft, docker-registry and a static busybox"]
 fn objects_are_mounted_in_images_and_sandboxes_for_their_own_team() {
     let mut teams = Teams::new();
     teams.serve(&format!("--allow red=s3://films --allow http://{}", teams.site.registry.address));
@@ -331,7 +327,7 @@ fn objects_are_mounted_in_images_and_sandboxes_for_their_own_team() {
 }
 
 #[test]
-#[ignore = "needs root, git-lfs, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, git-lfs, nft, docker-registry and a static busybox"]
 fn a_repository_leads_only_to_open_addresses() {
     let mut teams = Teams::new();
     teams.site.shell(&format!("mkdir served; echo {PASSWORD} > key"));
@@ -354,7 +350,7 @@ fn a_repository_leads_only_to_open_addresses() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_registry_leads_to_no_closed_address() {
     let mut teams = Teams::new();
     teams.serve(&format!("--allow http://127.0.0.2:{}", teams.port));
@@ -367,7 +363,7 @@ fn a_registry_leads_to_no_closed_address() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, docker-registry and a static busybox"]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_link_to_a_missing_file_leads_nowhere_outside() {
     let mut teams = Teams::new();
     teams.serve("");

@@ -344,8 +344,11 @@ fn a_replica_with_another_prefix_or_key_is_refused() {
 }
 
 #[test]
-#[ignore = "needs root, slirp4netns, and `weed`, `initdb` and `pg_ctl` on PATH"]
+#[ignore = "needs root, nft, and `weed`, `initdb` and `pg_ctl` on PATH"]
 fn a_replica_that_would_start_isolated_runs_without_isolation_is_refused() {
+    if crate::own_network::has_passed_inside() {
+        return;
+    }
     with_shared(|shared| {
         let (mut first, other) = (shared.replica(&["--isolate", "--roots=0"]), Service::stopped());
         let [database, state] = shared.options();

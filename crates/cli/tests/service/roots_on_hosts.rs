@@ -167,8 +167,11 @@ fn a_host_that_refuses_a_root_does_not_use_up_its_again() {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[ignore = "needs root, `slirp4netns`, `weed`, `initdb` and `pg_ctl`"]
+#[ignore = "needs root, `nft`, `weed`, `initdb` and `pg_ctl`"]
 fn an_isolated_runs_root_waits_for_a_host_that_isolates() {
+    if crate::own_network::has_passed_inside() {
+        return;
+    }
     with_shared(|shared| {
         let fleet = Fleet::start(&shared, &["--isolate"]);
         let (replica, _plain) = (&fleet.replica, fleet.host("plain", &[]));

@@ -87,7 +87,7 @@ impl Attempt {
             Some(it) if it.image.as_ref().is_some_and(|it| !it.stands()) => {
                 "[image: one of its layers has left the store]"
             }
-            Some(it) if !it.has_network() => "[sandbox: the process that carries its connections was killed]",
+            Some(it) if !it.has_network() => "[sandbox: the process that keeps its network was killed]",
             _ => return Ok(()),
         };
         self.say(why).await;
@@ -97,18 +97,7 @@ impl Attempt {
     /// Follows its last command.
     pub(super) async fn end_container(&self, folder: &Folder) -> Step<()> {
         let Some(container) = folder.container.get() else { return Ok(()) };
-        let has_sent = tokio::select! {
-            biased;
-            _ = self.abandoned.wait() => true,
-            has_sent = container.finish_sending() => has_sent,
-        };
-        let unsent = || {
-            let patience = crate::container::SENDING_PATIENCE;
-            CommandOutcome::Failed(format!(
-                "what it had sent from its sandbox wasn't taken within {patience:?} of its end"
-            ))
-        };
-        let confirmed = self.confirm_image(Some(container)).await.and(has_sent.then_some(()).ok_or_else(unsent));
+        let confirmed = self.confirm_image(Some(container)).await;
         let mut shortage = Shortage::new(&self.resources.activity);
         while let Err(error) = container.empty().await {
             shortage.wait(&error).await?;

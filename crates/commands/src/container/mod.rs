@@ -14,7 +14,7 @@ use crate::runner::lock;
 use keeper::Plan;
 use offshoot_images::{Store, Unpacked};
 use offshoot_os::path_bytes;
-use offshoot_os::supervise::{SandboxHandle, UPPER_FOLDER, is_shortage, may_still_send, widen_send_buffers};
+use offshoot_os::supervise::{SandboxHandle, UPPER_FOLDER, is_shortage};
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,9 +31,6 @@ pub const WORK_FOLDER: &str = "/offshoot/work";
 const USUAL_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// Each holds a descriptor for each of its layers.
 const IDLE_IMAGES_MAX: usize = 4;
-/// How long a sandbox may take to pass on what its ended commands have sent.
-pub const SENDING_PATIENCE: Duration = Duration::from_secs(120);
-const SENDING_POLL: Duration = Duration::from_millis(20);
 
 /// Those that this engine uses, by their references.
 #[derive(Default)]
@@ -68,7 +65,7 @@ pub struct Container {
     /// Only a sandbox can do without.
     pub image: Option<Arc<Unpacked>>,
     pub gpus: cdi::Edits,
-    /// If it is one, with the process that carries its connections.
+    /// If it is one, with the process that passes on its questions to name servers.
     sandbox: Option<(SandboxHandle, u32)>,
     /// A folder that its commands don't see. It stays for as long as this does, even if the keeper is killed.
     pub scratch: PathBuf,
@@ -124,23 +121,9 @@ impl Container {
         Path::new(&format!("/proc/{}/ns/mnt", self.keeper)).exists()
     }
 
-    /// A dying process loses its descriptors before its connections break.
+    /// A dying process loses its descriptors before a look-up can fail.
     pub fn has_network(&self) -> bool {
-        self.sandbox.as_ref().is_none_or(|(_, carrier)| Path::new(&format!("/proc/{carrier}/fd/0")).is_symlink())
-    }
-
-    /// Call it when its commands are gone. The carrier ends each connection once it has passed on all that the sandbox held for
-    /// it. The machine's kernel is made to take that at once, and sends it on as for any ended program, so no receiver is
-    /// waited for. Gives whether that happened in time.
-    pub async fn finish_sending(&self) -> bool {
-        let Some((_, carrier)) = self.sandbox else { return true };
-        let sent = async {
-            while on_thread(move || may_still_send(carrier)).await {
-                _ = on_thread(move || widen_send_buffers(carrier)).await;
-                tokio::time::sleep(SENDING_POLL).await;
-            }
-        };
-        tokio::time::timeout(SENDING_PATIENCE, sent).await.is_ok()
+        self.sandbox.as_ref().is_none_or(|(_, relay)| Path::new(&format!("/proc/{relay}/fd/0")).is_symlink())
     }
 
     /// Returns once no process is left in a sandbox, however it has hidden. Only then can the engine trust what it finds
@@ -173,5 +156,8 @@ pub fn try_sandbox(scratch: &Path, exposed: Vec<PathBuf>) -> io::Result<()> {
             .empty()
             .await
     };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(trial)
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(trial)?;
+    #[cfg(target_os = "linux")]
+    offshoot_os::supervise::check_firewall()?;
+    Ok(())
 }

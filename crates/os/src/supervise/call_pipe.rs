@@ -98,7 +98,7 @@ mod system {
 
     pub struct CallPipe;
 
-    pub enum Call {}
+    pub struct Call;
 
     impl CallPipe {
         pub fn name(_path: PathBuf) -> PathBuf {
@@ -116,11 +116,9 @@ mod system {
 
     impl Call {
         pub fn is_awaited(&self) -> bool {
-            match *self {}
+            false
         }
 
-        pub fn answer(self, _line: &str) {
-            match self {}
-        }
+        pub fn answer(self, _line: &str) {}
     }
 }

@@ -1,6 +1,6 @@
 //! Who listens in this process's network, and which services run there. Only Linux tells. All of this blocks.
 
-pub use system::{ServiceSign, sockets_of, widen_send_buffers};
+pub use system::{ServiceSign, sockets_of};
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Listener {
@@ -19,15 +19,6 @@ pub fn listeners() -> Vec<Listener> {
         Some(Listener { socket: socket.parse().ok()?, port: None })
     };
     [rows("tcp", of_tcp), rows("tcp6", of_tcp), rows("unix", of_unix)].concat()
-}
-
-/// Whether a process has a TCP connection on which it has yet to end its own sending.
-pub fn may_still_send(pid: u32) -> bool {
-    let (own, open) = (sockets_of(pid), |row: &[&str]| {
-        let &[_, _, _, "01" | "08", _, _, _, _, _, socket, ..] = row else { return None };
-        socket.parse::<u64>().ok()
-    });
-    rows("tcp", open).iter().any(|socket| own.contains(socket))
 }
 
 fn rows<T>(table: &str, parse: impl Fn(&[&str]) -> Option<T>) -> Vec<T> {
@@ -70,23 +61,6 @@ mod system {
         let root = i32::try_from(pid).ok().and_then(Pid::from_raw);
         with_descendants(Vec::from_iter(root)).into_iter().flat_map(kernel::sockets).collect()
     }
-
-    /// Lets each socket of a relay take all that a sender's socket and the relay itself can hold. Only root may.
-    pub fn widen_send_buffers(pid: u32) -> io::Result<()> {
-        use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-        const HELD_BYTES_MIN: usize = 4 << 20;
-        let limits = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_wmem").unwrap_or_default();
-        let held = limits.split_whitespace().flat_map(str::parse).fold(HELD_BYTES_MIN, usize::max);
-        let process = pidfd_open(Pid::from_raw(pid as i32).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?;
-        let entries = std::fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
-        for number in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-            // It may be closed by now, or be no socket. The kernel doubles the size.
-            _ = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).and_then(|socket| {
-                rustix::net::sockopt::set_socket_send_buffer_size_force(socket, (2 * held).min(1 << 29))
-            });
-        }
-        Ok(())
-    }
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -101,10 +75,6 @@ mod system {
         pub fn all() -> Vec<(u64, u32)> {
             Vec::new()
         }
-    }
-
-    pub fn widen_send_buffers(_pid: u32) -> std::io::Result<()> {
-        Ok(())
     }
 
     pub fn sockets_of(_pid: u32) -> Vec<u64> {

@@ -37,13 +37,15 @@ pub use container::{
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others, bar_others, start_in_namespace};
-pub use listeners::{Listener, ServiceSign, listeners, may_still_send, sockets_of, widen_send_buffers};
+pub use listeners::{Listener, ServiceSign, listeners, sockets_of};
 pub use own_disk::mount_own_disk;
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
 pub use rest::Rest;
 pub use starting::Starting;
 pub use system::line::{EngineLine, GuardLine};
+#[cfg(target_os = "linux")]
+pub use system::network::check_firewall;
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWatch, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};

@@ -89,7 +89,6 @@ impl Worker {
     async fn await_end(&self) {
         self.exited().await.ok();
         if let Some(container) = &self.container {
-            container.finish_sending().await;
             _ = container.empty().await;
         }
     }

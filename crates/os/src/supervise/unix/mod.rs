@@ -1,6 +1,10 @@
 #[cfg(target_os = "linux")]
 pub mod container;
 pub mod line;
+#[cfg(target_os = "linux")]
+mod name_servers;
+#[cfg(target_os = "linux")]
+pub mod network;
 pub mod pipe;
 #[cfg(target_os = "linux")]
 pub mod sandbox;

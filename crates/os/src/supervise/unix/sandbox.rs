@@ -3,16 +3,18 @@
 //! Its users are a range of ids that own nothing on the machine. Mounts show root's files as theirs where they need that.
 //! Its other namespaces belong to the machine's root, so its own root has no say over its mounts or its network.
 //!
-//! The process that makes it becomes `slirp4netns`, which carries its connections. A child of that is its first process,
-//! with whose end the kernel kills all the others.
+//! The process that makes it sets up its network, and then passes on its questions to name servers. A child of that is its
+//! first process, with whose end the kernel kills all the others.
 
 use super::container::{
     about, add_drivers, below, bind, block_signals, change_mounts, fix_folders, make_mount_points, pivot,
     put_network_files, stack,
 };
+use super::name_servers::NameServers;
+use super::network;
 use crate::supervise::ContainerPlan;
 use rustix::fs::{FileType, Gid, Mode, Uid};
-use rustix::io::{Errno, FdFlags};
+use rustix::io::Errno;
 use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
 use rustix::thread::{self, LinkNameSpaceType};
@@ -20,12 +22,9 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
-use std::net::Ipv4Addr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{lchown, symlink};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use tokio::io::unix::AsyncFd;
 
 /// Above the ids of accounts, and of the containers of systemd and `/etc/subuid`.
@@ -34,11 +33,6 @@ const IDS_PER_RANGE: u32 = 1 << 16;
 /// Two sandboxes with one range share only the kernel's allowances for a user.
 const RANGES: u32 = 4000;
 
-const NETWORK_PROGRAM: &str = "slirp4netns";
-const NETWORK_LOG: &str = "network.log";
-/// It is set aside for tests of networks, so it is unlikely to hide a site's own addresses.
-const NETWORK: &str = "--cidr=198.18.0.0/24";
-const NAME_SERVER: &str = "nameserver 198.18.0.3";
 const DEVICES: [&str; 6] = ["full", "null", "random", "tty", "urandom", "zero"];
 const DEVICE_LINKS: [(&str, &str); 5] = [
     ("fd", "/proc/self/fd"),
@@ -57,15 +51,16 @@ pub fn become_sandbox(plan: &ContainerPlan) -> io::Result<u32> {
     block_signals();
     let users = Users::new().map_err(about("this machine doesn't let root make namespaces"))?;
     let (ready, says_ready) = io::pipe()?;
+    let name_servers = NameServers::new(&fs::read_to_string("/etc/resolv.conf").unwrap_or_default());
     match fork(libc::CLONE_NEWNS | libc::CLONE_NEWPID | libc::CLONE_NEWNET | libc::CLONE_NEWIPC)? {
         Some(first) => {
-            let Err(error) = become_network(first, says_ready.into(), &plan.scratch);
+            let Err(error) = keep_network(first, &says_ready, &name_servers);
             _ = process::kill_process(first, Signal::KILL);
-            Err(about(&format!("`{NETWORK_PROGRAM}` can't be started"))(error))
+            Err(about("its network can't be set up")(error))
         }
         None => {
             drop(says_ready);
-            furnish(plan, &users, ready)
+            furnish(plan, &users, &name_servers, ready)
         }
     }
 }
@@ -117,33 +112,28 @@ impl Users {
     }
 }
 
-fn become_network(first: Pid, says_ready: OwnedFd, scratch: &Path) -> io::Result<Infallible> {
-    rustix::io::fcntl_setfd(&says_ready, FdFlags::empty())?;
-    let log = File::create(scratch.join(NETWORK_LOG))?;
-    Err(Command::new(NETWORK_PROGRAM)
-        .args([
-            "--configure",
-            "--mtu=65520",
-            NETWORK,
-            "--disable-host-loopback",
-            "--enable-sandbox",
-            "--enable-seccomp",
-        ])
-        .args(["--exit-fd=0", &format!("--ready-fd={}", says_ready.as_raw_fd())])
-        .args(["--netns-type=path", &format!("/proc/{first}/ns/net"), "tap0"])
-        .stdout(log.try_clone()?)
-        .stderr(log)
-        .exec())
+/// Exits when this process's input ends.
+fn keep_network(first: Pid, mut says_ready: &PipeWriter, name_servers: &NameServers) -> io::Result<Infallible> {
+    thread::set_name(c"osh-network")?;
+    let stand_ins = network::connect(first, || name_servers.listen())?;
+    tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build()?.block_on(async {
+        stand_ins.into_iter().try_for_each(|it| it.serve())?;
+        // The answer is now the first process's to give, and its death must end the pipe.
+        rustix::stdio::dup2_stdout(File::create("/dev/null")?)?;
+        says_ready.write_all(&[1])?;
+        _ = tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink())).await;
+        std::process::exit(0)
+    })
 }
 
-fn furnish(plan: &ContainerPlan, users: &Users, mut ready: PipeReader) -> io::Result<u32> {
+fn furnish(plan: &ContainerPlan, users: &Users, name_servers: &NameServers, mut ready: PipeReader) -> io::Result<u32> {
     let own_id = fs::read_link("/proc/self")?.to_string_lossy().parse().map_err(io::Error::other)?;
     mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
     plan.layers.iter().chain([&plan.fixed.0]).try_for_each(|folder| users.lend(folder))?;
     let (top, root) = (make_mount_points(plan)?, plan.scratch.join("root"));
     stack(plan, &top, &root)?;
     lchown(&root, Some(users.root), Some(users.root))?;
-    put_network_files(&root, &name_servers(), Some(users.root))?;
+    put_network_files(&root, name_servers.settings.as_bytes(), Some(users.root))?;
     if plan.layers.is_empty() {
         stand_in_for_image(&root)?;
     }
@@ -157,10 +147,9 @@ fn furnish(plan: &ContainerPlan, users: &Users, mut ready: PipeReader) -> io::Re
     plan.binds.iter().try_for_each(|(source, target)| bind(source, &below(&root, target), true))?;
     fix_folders(plan, &root)?;
     (plan.finish)(&root)?;
-    set_up_network().map_err(about("its network can't be set up"))?;
     if ready.read_exact(&mut [0]).is_err() {
-        let said = fs::read_to_string(plan.scratch.join(NETWORK_LOG)).unwrap_or_default();
-        return Err(io::Error::other(format!("`{NETWORK_PROGRAM}` has failed: {}", said.trim().replace('\n', "; "))));
+        // Its parent has been killed, which the engine must take for a loss.
+        std::process::exit(1)
     }
     pivot(&root)?;
     thread::move_into_link_name_space(users.namespace.as_fd(), Some(LinkNameSpaceType::User))?;
@@ -170,17 +159,6 @@ fn furnish(plan: &ContainerPlan, users: &Users, mut ready: PipeReader) -> io::Re
     // SAFETY: it sets no handler. The kernel now reaps the orphans that this process inherits.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_IGN) };
     Ok(own_id)
-}
-
-/// The machine's settings, with a server that passes questions on to the machine's first. Its others follow, if
-/// a sandbox can reach them.
-fn name_servers() -> Vec<u8> {
-    let own = fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
-    let (servers, settings): (Vec<_>, Vec<_>) = own.lines().partition(|line| line.starts_with("nameserver"));
-    let address = |line: &str| line.split_whitespace().nth(1)?.parse::<Ipv4Addr>().ok();
-    let others = servers.into_iter().skip(1).filter(|line| address(line).is_some_and(|it| !it.is_loopback()));
-    let lines = settings.into_iter().chain([NAME_SERVER]).chain(others).chain([""]);
-    Vec::from_iter(lines).join("\n").into()
 }
 
 /// Gives it the machine's `/etc`, behind its own files and without Offshoot's folder, and places for temporary files.
@@ -245,29 +223,6 @@ fn copy_device(source: &Path, target: &Path, root: &Path) -> io::Result<()> {
         Err(Errno::EXIST) => Ok(()),
         made => made.map_err(io::Error::from).and_then(|()| crate::set_file_mode(&copy, 0o666)),
     }
-}
-
-fn set_up_network() -> io::Result<()> {
-    fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0")?;
-    let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
-    let address = |given: Ipv4Addr| {
-        let mut address = libc::sockaddr { sa_family: libc::AF_INET as _, sa_data: [0; 14] };
-        address.sa_data[2..6].copy_from_slice(&given.octets().map(|byte| byte as libc::c_char));
-        address
-    };
-    for (network, mask) in crate::cloud::METADATA_NETWORKS {
-        // SAFETY: zeroes are a valid record, and the call only reads it.
-        let status = unsafe {
-            let mut route: libc::rtentry = std::mem::zeroed();
-            (route.rt_dst, route.rt_genmask) = (address(network), address(mask));
-            route.rt_flags = libc::RTF_UP | libc::RTF_REJECT;
-            libc::ioctl(socket.as_raw_fd(), libc::SIOCADDRT as _, &route)
-        };
-        if status != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
 }
 
 /// For between fork and exec. Only a new process can be in the sandbox's namespace for processes. So this one names a

@@ -1,6 +1,6 @@
 #!/bin/bash
-# With --isolate, a server resets a connection in the middle of a download. The sandbox's network turns that into a clean end, so `curl -f`
-# exits with 0, and the cut file is saved. Without --isolate the run fails. Needs root, slirp4netns, python3 and isolate.
+# With --isolate, a server resets a connection in the middle of a download. The sandbox's network must not turn that into a clean end, or `curl -f`
+# exits with 0, and the cut file is saved. Needs root, nft, python3 and isolate.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/services.sh"
 cat > server.py <<'PY'
 import socket, struct

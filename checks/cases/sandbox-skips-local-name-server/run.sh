@@ -1,5 +1,5 @@
 #!/bin/bash
-# The first of two name servers is down, and the second is on loopback or IPv6 (SECOND=fd77::2). A sandbox never asks it.
+# The first of two name servers is down, and the second is on loopback or IPv6 (SECOND=fd77::2). A sandbox must ask it.
 [ -n "${HAS_OWN_MOUNTS:-}" ] || HAS_OWN_MOUNTS=1 exec unshare --mount --net bash "$0"
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 ip link set lo up && ip address add 10.77.0.1/32 dev lo && SECOND=${SECOND:-127.0.0.2} && ip address add $SECOND dev lo || exit 99

@@ -1,1 +1,0 @@
-../../../helpers/service-2.sh

@@ -1,0 +1,157 @@
+//! A sandbox's way out: a veth pair to the machine, whose kernel forwards its packets. No process ends its connections and
+//! makes them anew, so a reset arrives as one, and what a command has sent goes on after its end.
+//!
+//! What keeps a sandbox closed is in its own namespace, where nothing that the machine's firewall does can remove it. The
+//! pair goes with that namespace. The machine's one table stays.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+use std::process::{Command, Stdio};
+
+use rustix::process::Pid;
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+
+/// Of the machine's end of each pair, before its number.
+const PREFIX: &str = "offshoot";
+/// The /15 that is set aside for tests of networks, so it is unlikely to hide a site's own addresses.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
+const PAIRS: u32 = 1 << 16;
+const SETTINGS: &str = "/proc/sys/net/ipv4/conf";
+/// Any value but 0 turns an interface's forwarding on. This one records that it is on for sandboxes alone, and outlasts a
+/// flush of the firewall. The operator's own 1 takes its place.
+const ON_FOR_SANDBOXES: &str = "2";
+const SYSTEM_PATH: &str = "/usr/sbin:/sbin:/usr/bin:/bin";
+
+/// Interfaces in `opened` forward only for sandboxes' sake, so they route nothing new for the machine's neighbours. A sandbox
+/// can't choose its port, which could be one of the machine's own servers'.
+const MACHINES_RULES: &str = r#"
+    table ip offshoot {
+        set opened { type ifname; }
+        chain forward { type filter hook forward priority filter; }
+        chain sources { type nat hook postrouting priority srcnat; }
+    }
+    flush set ip offshoot opened
+    flush chain ip offshoot forward
+    flush chain ip offshoot sources
+    add rule ip offshoot forward ct state established,related accept
+    add rule ip offshoot forward iifname "offshoot*" ct state invalid drop
+    add rule ip offshoot forward ct status dnat accept
+    add rule ip offshoot forward iifname @opened drop
+    add rule ip offshoot sources iifname "offshoot*" meta l4proto { tcp, udp } masquerade to :32768-60999 fully-random
+    add rule ip offshoot sources iifname "offshoot*" masquerade
+"#;
+
+/// Some servers trust a port below 1024 to be root's.
+const OWN_RULES: &str = r#"
+    table inet offshoot {
+        chain input { type filter hook input priority filter; policy drop;
+            iif lo accept
+            ct state established,related accept
+            reject
+        }
+        chain output { type filter hook output priority filter;
+            oif lo accept
+            meta nfproto ipv6 drop
+            ip daddr { 0.0.0.0/8, 127.0.0.0/8, 224.0.0.0/3, CLOSED } reject
+            meta l4proto { tcp, udp } ct state new th sport < 1024 reject
+        }
+    }
+"#;
+
+/// Connects the namespace of this process, which nothing has entered yet, and does some more work in there.
+pub(super) fn connect<T>(first: Pid, inside: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let (machines, own) = (File::open("/proc/self/ns/net")?, File::open(format!("/proc/{first}/ns/net"))?);
+    let number = make_pair(first)?;
+    let [gateway, address] = [0, 1].map(|side| Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + 2 * number + side));
+    let name = format!("{PREFIX}{number}");
+    forward_for(&name)?;
+    let setting = format!("link set {name} addrgenmode none\naddress add {gateway}/31 dev {name}\nlink set {name} up");
+    run("ip", &["-batch", "-"], &setting)?;
+    let enter = |namespace: &File| move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Network));
+    enter(&own)?;
+    let done = close_and_bring_up(address, gateway).and_then(|()| inside());
+    enter(&machines)?;
+    done
+}
+
+/// The interface's name is the lock on its addresses.
+fn make_pair(first: Pid) -> io::Result<u32> {
+    for number in (0..PAIRS).map(|step| (std::process::id() + step) % PAIRS) {
+        let pair = format!("link add {PREFIX}{number} type veth peer name eth0 netns {first}");
+        match run("ip", &["-batch", "-"], &pair) {
+            Err(_) if fs::exists(format!("{SETTINGS}/{PREFIX}{number}"))? => {}
+            made => return made.map(|_| number),
+        }
+    }
+    Err(io::Error::other("every address for sandboxes is taken"))
+}
+
+/// Answers may come in on any interface.
+fn forward_for(own_end: &str) -> io::Result<()> {
+    let switch = |name: &str| format!("{SETTINGS}/{name}/forwarding");
+    let names = fs::read_dir(SETTINGS)?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+    let is_other = |name: &String| !matches!(&name[..], "all" | "default" | "lo") && !name.starts_with(PREFIX);
+    let is_no_router = |name: &String| {
+        fs::read_to_string(switch(name)).is_ok_and(|value| ["0", ON_FOR_SANDBOXES].contains(&value.trim()))
+    };
+    let closed =
+        Vec::from_iter(names.filter(is_other).filter(|name| !name.contains(['"', '*', '\\'])).filter(is_no_router));
+    let notes =
+        String::from_iter(closed.iter().map(|name| format!("add element ip offshoot opened {{ \"{name}\" }}\n")));
+    run("nft", &["-f", "-"], &[MACHINES_RULES, &notes].concat())?;
+    for name in &closed {
+        // It may have gone.
+        fs::write(switch(name), ON_FOR_SANDBOXES)
+            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+    }
+    fs::write(switch(own_end), "1")
+}
+
+fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
+    let closed =
+        crate::cloud::METADATA_NETWORKS.map(|(network, mask)| format!("{network}/{}", mask.to_bits().count_ones()));
+    run("nft", &["-f", "-"], &OWN_RULES.replace("CLOSED", &closed.join(", ")))?;
+    fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0")?;
+    let setting = format!(
+        "link set lo up\nlink set eth0 addrgenmode none\naddress add {address}/31 dev eth0\nlink set eth0 up\n\
+         route add default via {gateway}"
+    );
+    run("ip", &["-batch", "-"], &setting).map(drop)
+}
+
+/// Fails if a chain of the machine's firewall drops what it isn't told to forward, and none names the sandboxes' interfaces.
+pub fn check_firewall() -> io::Result<()> {
+    let listing: serde_json::Value = serde_json::from_slice(&run("nft", &["-j", "list", "ruleset"], "")?)?;
+    let all = |kind| listing["nftables"].as_array().into_iter().flatten().filter_map(move |entry| entry.get(kind));
+    for chain in all("chain").filter(|it| it["hook"] == "forward" && it["policy"] == "drop") {
+        let is_beside =
+            |rule: &&serde_json::Value| rule["family"] == chain["family"] && rule["table"] == chain["table"];
+        let is_ours = |rule: &serde_json::Value| rule["expr"].to_string().contains(&format!("\"{PREFIX}*\""));
+        if (chain["family"] == "ip" || chain["family"] == "inet") && !all("rule").filter(is_beside).any(is_ours) {
+            return Err(io::Error::other(format!(
+                "the firewall's table {} drops forwarded packets, so sandboxes would reach no other machine. Let them pass, as \
+                 `iptables -I FORWARD -i {PREFIX}+ -j ACCEPT` and the same with `-o` do",
+                chain["table"]
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Gives what it has printed.
+fn run(program: &str, arguments: &[&str], input: &str) -> io::Result<Vec<u8>> {
+    let path = std::env::var("PATH").map_or(SYSTEM_PATH.into(), |path| format!("{path}:{SYSTEM_PATH}"));
+    let mut command = Command::new(program);
+    command.args(arguments).env("PATH", path).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().map_err(super::container::about(&format!("`{program}` can't be started")))?;
+    _ = child.stdin.take().map(|mut pipe| writeln!(pipe, "{input}"));
+    let output = child.wait_with_output()?;
+    let said = || String::from_utf8_lossy(&output.stderr).trim().replace('\n', "; ");
+    if output.status.success() {
+        Ok(output.stdout)
+    } else {
+        Err(io::Error::other(format!("`{program}` has failed: {}", said())))
+    }
+}
