@@ -15,9 +15,10 @@ arguments by a parser, which missed one that was built from parts or read from d
   roots read one. The ledger already had that last fact.
 - The service encrypts parameters, in the database and in a root's briefing. It encrypts those of earlier releases as it starts, or,
   with replicas, once no earlier one is left, since that couldn't start its own runs any more.
+- An agent that runs as root covers its token's whole folder, or refuses the file.
 - A file with an ACL that isn't understood is copied for its owner alone.
 
-Gone are `sightings.rs` with its search of every record and stored stream, `secret_signs`, `without_logins`, and the dependency of
+Gone are `sightings.rs` with its search of every record and stored stream, `secret_signs`, `without_logins`, the agent's 50 ms loop, and the dependency of
 `storage` on `aho-corasick`.
 
 ## Choices
@@ -32,5 +33,5 @@ Gone are `sightings.rs` with its search of every record and stored stream, `secr
 
 ## What it costs
 
-A success that read a signed URL can't be reused. A run with secrets makes a file in the user's settings. Files that are read on Windows
+`offshoot host --token-file token` no longer starts as root, which a dozen of our own checks had to learn. A success that read a signed URL can't be reused. A run with secrets makes a file in the user's settings. Files that are read on Windows
 or from an SMB share lose their group's and others' rights. The ACLs of macOS, Windows and SMB were tried on none of those systems.

@@ -58,8 +58,9 @@ def cluster(
 ) -> Iterator[Cluster]:
     with ExitStack() as stack:
         folder = stack.enter_context(temporary_folder(trial.disk if on_disk else trial.fast))
-        (folder / "token").write_text(secrets.token_hex(24))
-        listen, token = f"{root.address}:{PORT}", ["--token-file", str(folder / "token")]
+        (folder / "key").mkdir()
+        (folder / "key/token").write_text(secrets.token_hex(24))
+        listen, token = f"{root.address}:{PORT}", ["--token-file", str(folder / "key/token")]
         url, binary, pids = f"tls://{listen}", str(trial.binary), []
         command = [*root.enter, binary, "orchestrator", "--listen", listen, *token, *orchestrator_flags]
         start_daemon(stack, trial, command, folder / "orchestrator.log", "tls://")

@@ -115,7 +115,8 @@ class Fleet:
         self.hosts: list[Machine] = []
         self._releases = "--releases releases" if keeps_releases else ""
         (folder / "ledger").mkdir()
-        (folder / "token").write_text(TOKEN)
+        (folder / "key").mkdir(exist_ok=True)
+        (folder / "key/token").write_text(TOKEN)
         self._start_store()
         self._start_database()
         eventually(self.probe_store)
@@ -208,7 +209,7 @@ class Fleet:
 
     def _start_engines(self) -> str:
         """Starts a leader, a standby and two hosts. Gives the options that use them."""
-        ports, token = [_ORCHESTRATOR_PORT, _ORCHESTRATOR_PORT + 1], f"'{self.folder}/token'"
+        ports, token = [_ORCHESTRATOR_PORT, _ORCHESTRATOR_PORT + 1], f"'{self.folder}/key/token'"
         url = self.engines_url = "tls://" + ",".join(f"{LOOPBACK}:{port}" for port in ports)
         for number, port in enumerate(ports):
             words = f"orchestrator --listen {LOOPBACK}:{port} --leader-lease s3://test/leader "
@@ -223,7 +224,7 @@ class Fleet:
         store = Relay(lambda: STORE_PORT)
         server = f"""AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test AWS_REGION=us-east-1 \
             AWS_ENDPOINT_URL=http://{LOOPBACK}:{self.store_port_for(store)} '{self.folder / name}.program' {words} \
-            --token-file '{self.folder}/token'"""
+            --token-file '{self.folder}/key/token'"""
         machine = Machine(self.folder / name, port, server, mounted_at)
         machine.links["store"] = store
         machine.install(self.binary)

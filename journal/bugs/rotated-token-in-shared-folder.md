@@ -1,8 +1,6 @@
 # rotated-token-in-shared-folder
 
-Status: open
-Part: 1
-Summary: The token file of an agent that runs as root has another file beside it, and is replaced by a rename. A command that keeps reading that path gets the token. The agent warns of this as it starts.
+Status: fixed
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.
 - **How it showed.** The token file of an agent that runs as root has another file beside it, and is replaced by a rename. A
@@ -13,4 +11,5 @@ Summary: The token file of an agent that runs as root has another file beside it
 - **Tried.** Covering the whole folder, which is kept for a folder with no other use. No fix exists for one that commands need:
   the new token is first written there under a name that the agent can't know, and can be read before any rename. What is left
   is to refuse such a file, which would stop every agent that has its token in its working folder.
-- **Test.** `checks/open-bugs/tests/rotated-token-in-shared-folder`, which is expected to fail.
+- **Fix.** [The rule for secrets](../rule-secrets.md): such an agent refuses the file.
+- **Test.** `checks/cases/rotated-token-in-shared-folder`.

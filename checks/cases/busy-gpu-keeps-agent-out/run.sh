@@ -13,7 +13,7 @@ END
 orchestrator --warm 0; host h --gpu-devices 0,1
 run long long.flow "at=$PWD"; long=$LAST; until_ '[ -e begun ]'
 kill -USR1 $AGENT; until_ 'grep leaving h.log'
-bg "$OFFSHOOT" host "$URL" --token-file token --name h --scratch "$PWD/h" --gpu-devices 0,1 > next.log 2>&1
+bg env OFFSHOOT_HOST_TOKEN="$(cat token)" "$OFFSHOOT" host "$URL" --name h --scratch "$PWD/h" --gpu-devices 0,1 > next.log 2>&1
 run short short.flow --deadline 50s; wait $LAST; got="exit $?, $(cat short.out short.err | head -1)"
 touch go; wait $long || exit 99
 echo "expected: exit 0, GPU 1; got: $got"

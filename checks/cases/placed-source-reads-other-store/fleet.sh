@@ -7,7 +7,7 @@ orchestrator() {  # OPTION...; its process is $ORCHESTRATOR
 }
 host() {  # NAME OPTION...; its agent is $AGENT
     local name=$1; shift; : > "$name.log"
-    bg "$OFFSHOOT" host "$URL" --token-file "$W/token" --name "$name" --scratch "$PWD/$name" "$@" >> "$name.log" 2>&1; AGENT=$LAST
+    bg env OFFSHOOT_HOST_TOKEN="$(cat "$W/token")" "$OFFSHOOT" host "$URL" --name "$name" --scratch "$PWD/$name" "$@" >> "$name.log" 2>&1; AGENT=$LAST
     until_ "grep joined $name.log"
 }
 run() {  # NAME PROGRAM OPTION...; its root is $LAST

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An agent that runs as root has its token and its new --releases folder in one folder. It covers that, and can't start.
+# An agent that runs as root has its token and its new --releases folder in one folder. It must say so, and not cover that folder.
 set -u
 OFFSHOOT=${OFFSHOOT:?}
 W=$(mktemp -d); chmod 755 "$W"; cd "$W" || exit 2
@@ -17,5 +17,5 @@ joins() {
     until_ "grep joined log | grep $1 || ! kill -0 $LAST"; grep joined log | grep -q "$1"
 }
 joins first elsewhere || { cat said; exit 2; }
-joins second second/releases && exit 0
-echo "expected the agent to join; got: $(cat said)"; exit 1
+! joins second second/releases && grep -q 'shares its folder' said && exit 0
+echo "expected a refusal that names the folder; got: $(cat said)"; exit 1

@@ -55,7 +55,7 @@ orchestrator() {  # PROGRAM
 }
 host() {  # PROGRAM
     : > host.log
-    bg "$1" host "tls://127.0.0.1:$base" --token-file ../token --name host --scratch "$PWD/host" --releases host.releases >> host.log 2>&1
+    bg env OFFSHOOT_HOST_TOKEN="$(cat ../token)" "$1" host "tls://127.0.0.1:$base" --name host --scratch "$PWD/host" --releases host.releases >> host.log 2>&1
     pid[host]=$LAST; until_ 'grep joined host.log'
 }
 replica() {  # PROGRAM PORT

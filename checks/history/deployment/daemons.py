@@ -21,6 +21,14 @@ def store_environment(host: str) -> dict[str, str]:
     return store.environment(host, sites.STORE_PORT)
 
 
+def _in_own_folder(site: Site) -> Path:
+    """A copy of the token, as an agent that runs as root needs it."""
+    folder = site.disk / "key"
+    folder.mkdir(mode=0o700, exist_ok=True)
+    (folder / "token").write_text(site.token_file.read_text())
+    return folder / "token"
+
+
 def _arguments(site: Site, address: str) -> list[str]:
     token = f"--token-file={site.token_file}"
     if site.role == sites.ORCHESTRATOR:
@@ -28,6 +36,7 @@ def _arguments(site: Site, address: str) -> list[str]:
         return ["orchestrator", f"--listen={address}:{sites.ORCHESTRATOR_PORT}", token, *capacity]
     if site.role == sites.HOST:
         room = ["--tags=gpu", "--disk=1000GiB", "--engines=200"]
+        token = f"--token-file={_in_own_folder(site)}"
         return ["host", site.orchestrator_url, token, f"--name={site.name}", f"--scratch={site.scratch}", *room]
     serve = [
         *["serve", f"--data={site.service_data}", token, f"--root-address={address}", "--resumes=100"],

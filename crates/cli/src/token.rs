@@ -5,8 +5,6 @@ use offshoot_orchestrator::{HOST_TOKEN_VARIABLE, TOKEN_VARIABLE};
 use offshoot_storage::confinement::destination;
 use std::path::{Path, PathBuf};
 
-/// How long a token's file in a shared folder can be read after it has been replaced.
-const COVER_CHECK_PERIOD: std::time::Duration = std::time::Duration::from_millis(50);
 const STANDARD_INPUT: &str = "-";
 
 /// From the file if there is one, and otherwise from the environment.
@@ -33,24 +31,21 @@ fn read(path: &Path) -> std::io::Result<String> {
 
 /// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
 /// The folders that it has `in_use` may not be there yet.
-pub fn hide(file: Option<&Path>, in_use: &[PathBuf]) {
+pub fn hide(file: Option<&Path>, in_use: &[PathBuf]) -> Result {
     offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
-    let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()).map(Path::to_owned) else { return };
-    match own_folder(&path, in_use) {
-        Some(folder) if offshoot_os::cover_file(&folder).is_ok() => return,
-        _ if offshoot_os::cover_file(&path).is_err() => return warn_of_readable(&path),
-        _ => say!(
-            "if `{}` is replaced, commands here can get the new one for a moment. To stop that, give it a folder of its own",
-            path.display()
-        ),
-    }
-    std::thread::spawn(move || {
-        // A covered file is a device.
-        while !path.is_file() || offshoot_os::cover_again(&path).is_ok() || !path.is_file() {
-            std::thread::sleep(COVER_CHECK_PERIOD);
+    let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()) else { return Ok(()) };
+    match own_folder(path, in_use) {
+        Some(folder) if offshoot_os::cover_folder(&folder).is_ok() => {}
+        None if offshoot_os::is_root_on_linux() => {
+            return Err(Error::invalid(format!(
+                "`{0}` shares its folder, or is a link, so commands here could read the token that replaces it. Give it a \
+                 folder that has no other use, or pass it as standard input: --token-file - < {0}",
+                path.display()
+            )));
         }
-        warn_of_readable(&path);
-    });
+        _ => warn_of_readable(path),
+    }
+    Ok(())
 }
 
 /// A file's folder, if it has no other use. Only a folder's cover outlasts the file's replacement.

@@ -34,6 +34,8 @@ impl Site {
     fn new() -> Self {
         let site = Self(tempfile::tempdir().unwrap());
         std::fs::write(site.path("token"), "a token that is long enough\r\n").unwrap();
+        std::fs::create_dir(site.path("keys")).unwrap();
+        std::fs::copy(site.path("token"), site.path("keys/token")).unwrap();
         std::fs::write(site.path("main.flow"), PROGRAM).unwrap();
         site
     }
@@ -44,7 +46,7 @@ impl Site {
 
     fn start(&self, line: &str, path: Option<&Path>) -> Child {
         let mut command = Command::new(places::binary());
-        command.args(line.split_whitespace()).args(path).args(["--token-file", "token"]).current_dir(&self.0);
+        command.args(line.split_whitespace()).args(path).args(["--token-file", "keys/token"]).current_dir(&self.0);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
     }
 
@@ -130,7 +132,7 @@ impl Site {
     /// Returns once it has joined.
     async fn host(&self, program: &Path, url: &str, line: &str) -> Child {
         let mut command = Command::new(program);
-        command.args(["host", url, "--token-file", "token"]).args(line.split_whitespace()).current_dir(&self.0);
+        command.args(["host", url, "--token-file", "keys/token"]).args(line.split_whitespace()).current_dir(&self.0);
         let mut host = command
             .envs([("LD_LIBRARY_PATH", "/driver"), ("LICENCE_SERVER", "here"), ("UNLISTED", "private")])
             .env("OFFSHOOT_TOKEN", "a token in a variable")
@@ -202,7 +204,7 @@ async fn a_hosts_commands_do_not_find_its_token() {
     let (site, _orchestrator, url) = fleet("").await;
     let host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
     let may_mount = std::process::Command::new("unshare").args(["--mount", "true"]).output().unwrap().status.success();
-    let file = if may_mount { site.path("token") } else { "/dev/null".into() };
+    let file = if may_mount { site.path("keys/token") } else { "/dev/null".into() };
     let step = format!(r#"exec(["cat", "{}", "/proc/{}/environ"], check: false)"#, file.display(), host.id().unwrap());
     std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} on engine() | stdout() }}")).unwrap();
     assert!(!site.printed(&url).await.contains("a token"));
@@ -432,14 +434,14 @@ mod operating {
 
     #[tokio::test]
     #[ignore = "needs root"]
-    async fn a_token_file_that_is_replaced_is_covered_again() {
+    async fn a_token_file_that_is_replaced_stays_covered() {
         let (site, _orchestrator, url) = fleet("").await;
         let _host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
-        std::fs::copy(site.path("token"), site.path("new")).unwrap();
-        std::fs::rename(site.path("new"), site.path("token")).unwrap();
-        let step = format!(r#"exec(["cat", "{}"])"#, site.path("token").display());
+        std::fs::copy(site.path("token"), site.path("keys/new")).unwrap();
+        std::fs::rename(site.path("keys/new"), site.path("keys/token")).unwrap();
+        let step = format!(r#"exec(["cat", "{}"], check: false)"#, site.path("keys/token").display());
         std::fs::write(site.path("main.flow"), format!("treatment main() {{ {step} on engine() | stdout() }}"))
             .unwrap();
-        eventually("the cover", async || site.printed(&url).await.is_empty()).await;
+        assert_eq!(site.printed(&url).await, "");
     }
 }

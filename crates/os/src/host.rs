@@ -72,9 +72,16 @@ pub fn keep_to_itself(variables: &[&str]) {
     _ = variables;
 }
 
-/// Makes a file or a folder read as empty to this process and all that it starts. It takes root, on Linux. Call it
+pub fn is_root_on_linux() -> bool {
+    #[cfg(target_os = "linux")]
+    return rustix::process::geteuid().is_root();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
+/// Makes a folder read as empty to this process and all that it starts. It takes root, on Linux. Call it
 /// before any thread starts.
-pub fn cover_file(path: &Path) -> io::Result<()> {
+pub fn cover_folder(path: &Path) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     {
         let (no_text, no_data) = (std::ptr::null(), std::ptr::null());
@@ -86,20 +93,7 @@ pub fn cover_file(path: &Path) -> io::Result<()> {
         if has_failed {
             return Err(io::Error::last_os_error());
         }
-    }
-    cover_again(path)
-}
-
-/// A file that is renamed over a covered one takes the cover away. Call it only after [`cover_file`].
-pub fn cover_again(path: &Path) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::mount::{MountFlags, mount, mount_bind};
-        Ok(if path.is_dir() {
-            mount("none", path, "tmpfs", MountFlags::RDONLY, None)
-        } else {
-            mount_bind("/dev/null", path)
-        }?)
+        Ok(rustix::mount::mount("none", path, "tmpfs", rustix::mount::MountFlags::RDONLY, None)?)
     }
     #[cfg(not(target_os = "linux"))]
     {

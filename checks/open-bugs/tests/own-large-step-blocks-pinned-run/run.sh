@@ -18,7 +18,7 @@ END
 (umask 077; echo 0123456789abcdef0123 > token); URL=tls://127.0.0.1:7400
 "$OFFSHOOT" orchestrator --token-file token --monitor 127.0.0.1:7401 > orchestrator.log 2>&1 &
 until_ curl -fs 127.0.0.1:7401/health
-"$OFFSHOOT" host $URL --token-file "$W/token" --scratch "$W/h" --cpus 4 > host.log 2>&1 &
+env OFFSHOOT_HOST_TOKEN="$(cat "$W/token")" "$OFFSHOOT" host $URL --scratch "$W/h" --cpus 4 > host.log 2>&1 &
 until_ grep joined host.log
 trial() {  # CORES
     mkdir "$1"

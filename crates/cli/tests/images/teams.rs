@@ -84,7 +84,7 @@ impl Teams {
     /// Gives its orchestrator's URL.
     fn add_host(&mut self, options: &str) -> String {
         let (orchestrator, url) = orchestrator(&self.site, "");
-        let host = self.site.offshoot(&format!("host {url} --scratch host --token-file runs-token {options}"));
+        let host = self.site.offshoot(&format!("host {url} --scratch host {options}"));
         wait_for(|| host.log().find("joined"));
         self.servers.extend([orchestrator, host]);
         url

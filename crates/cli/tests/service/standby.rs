@@ -50,7 +50,11 @@ fn outlive_the_leader(signal: &str, then: impl FnOnce(Orchestrator, Orchestrator
         let second = Orchestrator::start(place, lease);
         let url = format!("tls://{},{}", second.address, first.address);
         let _host = Process(
-            place.offshoot(&["host", &url, "--token-file=token", "--scratch=host", "--tags=done"]).spawn().unwrap(),
+            place
+                .offshoot(&["host", &url, "--scratch=host", "--tags=done"])
+                .env("OFFSHOOT_TOKEN", place.read("token"))
+                .spawn()
+                .unwrap(),
         );
         place.write("held.flow", HELD);
         place.write("a.hold", "");
