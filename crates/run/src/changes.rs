@@ -130,6 +130,20 @@ const CHANGES: &[Change] = &[
         what: "`repeatable`",
         is_used: |run| run.has_option(&[Repeatable]) || run.has_argument("repeatable"),
     },
+    Change {
+        since: V0_5,
+        what: "`check: false`",
+        is_used: |run| run.has_option(&[CommandOption::Check]) && run.mentions(&["false"]),
+    },
+    // Such a command may have passed although its input went on to fail, and now waits for that input's end.
+    Change {
+        since: V0_5,
+        what: "a command's input beside another command or `fail`",
+        is_used: |run| {
+            run.has_option(&[Stdin, CommandOption::Pipes])
+                && (run.commands().count() > 1 || run.calls(&[Hidden::Fail.name()]))
+        },
+    },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
     Change { since: V0_5, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
 ];
