@@ -1,13 +1,8 @@
 # endless-tar-forgets-paths
 
-Status: open
-Part: 1
-Summary: In a program with `stdin()` or a `live` command, `tar()` packs two files that clash, with exit 0, if more than 512 other paths come between them.
+Status: fixed
 
-- **Found by** a model, while fixing `tar-hides-clash-of-items`.
 - **How it showed.** In a program with `stdin()` or a `live` command, `tar()` packs two files that clash, with exit 0, if more
   than 512 other paths come between them.
-- **Promise.** FILE-3.
-- **Likely cause.** `choose` in crates/lang/src/emit/packed_paths.rs bounds the list of paths there.
-- **Tried.** A full list was weighed. It soon outgrows a saved state, and without one nothing of an endless input is acknowledged.
-- **Test.** `checks/open-bugs/tests/endless-tar-forgets-paths`, which is expected to fail.
+- **Fix.** [What a run has seen is never revised or forgotten](../rule-one-version.md). `tar` remembers every path.
+- **Test.** `tar_forgets_no_path_of_an_endless_input`, in `crates/cli/tests/runs/saving/versions.rs`.

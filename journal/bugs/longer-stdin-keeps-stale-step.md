@@ -1,14 +1,8 @@
 # longer-stdin-keeps-stale-step
 
-Status: open
-Part: 1
-Summary: A `repeatable` command loads `stdin()`, which is cut short, and a report is `after:` it. `resume` loads the whole input afresh, but the report is thawed or takes its checkpoint, and is saved with the short input's figures, with exit 0.
+Status: fixed
 
-- **Found by** a model, testing `resume` with a longer `stdin()`.
 - **How it showed.** A `repeatable` command loads `stdin()`, which is cut short, and a report is `after:` it. `resume` loads the
   whole input afresh, but the report is thawed or takes its checkpoint, and is saved with the short input's figures, with exit 0.
-- **Promise.** CORE-2, DORM-2, SPOT-3, SRC-2.
-- **Likely cause.** `without_work` (crates/core/src/wire/journal.rs) keeps `Entry::Token`, and `take_end_back`
-  (crates/engine/src/root/reopening.rs) leaves commands' checkpoints. A `repeatable` reader of `stdin()` stamps nothing, since its
-  input once couldn't differ. Without `repeatable`, the frozen report starts again.
-- **Test.** `checks/open-bugs/tests/longer-stdin-keeps-stale-step`, which is expected to fail.
+- **Fix.** [What a run has seen is never revised or forgotten](../rule-one-version.md). A longer input is refused.
+- **Test.** `a_saved_end_is_final_though_nothing_is_acknowledged`, in `crates/cli/tests/runs/faults/input.rs`.

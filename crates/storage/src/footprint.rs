@@ -313,7 +313,7 @@ fn claim(root: &Root, entry: &Entry) -> Result<()> {
 
 /// Takes over what earlier roots claimed, and fails unless the sources are as they read them.
 pub fn recall(root: &Root, earlier: Audited) -> Result<Audited> {
-    let (mut gone, mut remote) = ((0, None), Audit::new(root, earlier));
+    let (mut gone, mut remote, mut has_missed) = ((0, None), Audit::new(root, earlier), false);
     visit(root, |entry| {
         claim(root, entry)?;
         match entry {
@@ -332,11 +332,25 @@ pub fn recall(root: &Root, earlier: Audited) -> Result<Audited> {
                 Ok(now) if now != moved(canonical) => sources::changed(moved(given).display()),
                 _ => Ok(()),
             },
+            Entry::Missed(miss) => {
+                has_missed = true;
+                remote.recall_miss(&miss.sought)
+            }
             Entry::Remote(Fact::Written(_)) => Ok(()),
             Entry::Remote(fact) => remote.recall(fact),
             _ => Ok(()),
         }
     })?;
+    // Only now is it known what the run's own sinks have added.
+    if has_missed {
+        let mut checked = std::collections::HashSet::new();
+        visit(root, |entry| match entry {
+            Entry::Missed(miss) if checked.insert(key_of(&miss.sought)) => {
+                sources::missing::check_still_missing(root, &miss.sought)
+            }
+            _ => Ok(()),
+        })?;
+    }
     let audited = remote.finish()?;
     if let (count, Some(first)) = gone {
         let others = if count > 1 { format!(", like {} more", count - 1) } else { String::new() };

@@ -87,6 +87,11 @@ impl Store {
         _ = self.root().map(|root| root.misses.dependence.set(dependence));
     }
 
+    /// Call it before `finally` starts.
+    pub fn begin_clean_up(&self) {
+        self.root().iter().for_each(|root| root.identities.lock().is_cleaning_up = true);
+    }
+
     /// Gives the place of a sink of the next commit. Any other is taken to depend on nothing.
     pub fn note_sink(&self, place: &[u64]) {
         if let Some(root) = self.root().ok().filter(|root| root.misses.dependence.get().is_some()) {
@@ -119,6 +124,11 @@ impl Misses {
             }
         }
         Ok(())
+    }
+
+    /// Whether any of the run's sinks has added the path.
+    pub fn is_added(&self, path: &Path) -> Result<bool> {
+        Ok(self.state.lock().additions.get(key_of(&path_bytes(path)))?.is_some())
     }
 
     /// Whether a sink that depends on the look has added the path. Ask after seeing that it is there.

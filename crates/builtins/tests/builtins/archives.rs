@@ -102,7 +102,9 @@ fn nothing_leaves_its_folder() {
         (vec![link("a/up", ".."), link("a/up/x", "../..")], "under a link"),
         (vec![link("a", "b"), file("./a//x", Plain, 0o644, "")], "under a link"),
     ] {
-        untar(&tar(&files)).fails_with(reason);
+        // `tar` refuses to pack some of these together.
+        let entries = files.chunks(1).map(tar).flat_map(|alone| alone[..alone.len() - 1024].to_vec());
+        untar(&Vec::from_iter(entries.chain([0; 1024]))).fails_with(reason);
     }
 }
 

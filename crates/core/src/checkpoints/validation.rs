@@ -95,6 +95,7 @@ impl<'a> Territory<'a> {
             Op::Command(_) if step.contents.has(crate::plan::Contents::LIVE) => {
                 [0, size_of::<u64>()].contains(&checkpoint.state.len())
             }
+            Op::Command(_) => checkpoint.done && checkpoint.state.len() <= STATE_BYTES_MAX,
             _ => checkpoint.done && super::is_provenance(&checkpoint.state),
         };
         require(fits, "a checkpoint that its step couldn't have made")

@@ -109,6 +109,8 @@ pub(crate) struct CommandRun {
     /// If it has `checkpoint_files`, until its inputs have ended.
     basis: Option<Box<[u8; 32]>>,
     thawing: thawing::Thawing,
+    /// If every attempt at it must give the same output.
+    stretches: Option<Box<repeating::Stretches>>,
 }
 
 impl CommandRun {
@@ -222,6 +224,7 @@ impl Execution {
             memento: None,
             basis: None,
             thawing,
+            stretches: (!self.nodes[id].step().nondeterministic).then(Box::default),
             id: number,
             created_at: self.now,
             stamp: self.new_stamp(id),
@@ -875,6 +878,8 @@ impl Execution {
                     self.produce_live(id, out, pieces, output == CommandOutput::Files);
                 } else {
                     self.produce_stamped(id, out, pieces);
+                    let (head, bytes_min) = (self.streams.head(out), self.limits.chunk_bytes_max);
+                    self.command(id).stretches.iter_mut().for_each(|it| it.note(output, head, bytes_min));
                 }
             }
             CommandEvent::CachedOutput { output, parts } => {
@@ -1002,7 +1007,8 @@ impl Execution {
 
     fn give_last(&mut self, id: NodeId, output: CommandOutput, value: &Value) {
         self.produce_stamped(id, self.nodes[id].outs[output as usize], vec![Piece::Data(item::to_bytes(value))]);
-        self.finish(id, End::Full, Bytes::new(), Cut::new());
+        let state = self.command(id).stretches.as_ref().map(|it| it.to_state()).unwrap_or_default();
+        self.finish(id, End::Full, state, Cut::new());
     }
 
     fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {

@@ -31,6 +31,7 @@ mod stowing;
 mod stream;
 mod validation;
 mod windows;
+mod withholding;
 
 pub(crate) use buffer::Part;
 pub(crate) use reading::Next;
@@ -89,7 +90,7 @@ pub(crate) enum Event {
     Overflowed(StreamId),
     /// Its producer and its reader have one engine between them, and the spool can't hold it meanwhile.
     NoRoomForTurns(StreamId),
-    /// It is withheld, and the spool can't hold it.
+    /// The spool can't hold the stretch of it that is withheld.
     NoRoomToCompare(StreamId),
     /// Data that differs each time has been made again this many times, and a reader lacks some of it once more.
     RemadeTooOften(StreamId, u32),
@@ -387,6 +388,7 @@ impl Streams {
         self.redone_bytes = self.redone_bytes.max(stream.redone);
         self.crowds.note_produced(id, stream.head.offset - before);
         self.produced_bytes += stream.head.offset - before;
+        self.compare_stretches(id);
         self.account(id);
         self.touch(id);
     }
@@ -397,7 +399,7 @@ impl Streams {
 
     pub fn end_stamped(&mut self, id: StreamId, end: End, stamp: Stamp) {
         let stream = &mut self.streams[id];
-        (stream.head, stream.presumed, stream.is_withheld) = (stream.head.ending(end, stamp), false, false);
+        (stream.head, stream.presumed, stream.withheld) = (stream.head.ending(end, stamp), false, None);
         stream.produced = stream.produced.max(stream.head.rank());
         self.touch(id);
     }
@@ -467,7 +469,7 @@ impl Streams {
             (Waiting::No, _) => false,
             (Waiting::Disk | Waiting::Chunk, _) => true,
             (Waiting::Data, Mode::Stopped) => stream.last().ended(),
-            (Waiting::Data, _) if stream.is_withheld => false,
+            (Waiting::Data, _) if reader.pos.offset >= stream.withheld_from() => false,
             (Waiting::Data, _) => reader.pos != stream.head || stream.head.ended() || stream.has_barrier_for(reader),
         };
         if has_news {

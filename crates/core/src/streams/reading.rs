@@ -284,7 +284,7 @@ impl Streams {
         if pos.ended() {
             return Next::End;
         }
-        if stream.is_withheld {
+        if pos.offset >= stream.withheld_from() {
             return self.wait(id, bytes_max > 0);
         }
         if stream.has_barrier_for(reader) {
@@ -324,7 +324,7 @@ impl Streams {
     fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
         let lends = reading == Reading::Lending && self.may_lend(id);
         let stop = self.streams[id].barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
-        let stop = stop.min(self.streams[id].marks.next_change(pos.offset));
+        let stop = stop.min(self.streams[id].marks.next_change(pos.offset)).min(self.streams[id].withheld_from());
         // A new attempt's data is taken apart from what precedes it, so that it is known for news.
         let fresh_from = self.streams[id].fresh_from.filter(|&fresh| fresh > pos.offset && self.streams[id].is_raw());
         let stop = fresh_from.map_or(stop, |fresh| fresh.min(stop));

@@ -233,7 +233,7 @@ impl Streams {
 
     fn cut_back(&mut self, id: StreamId, keep: Pos, head: Pos) {
         let stream = &mut self.streams[id];
-        (stream.log, stream.is_withheld) = (None, false);
+        (stream.log, stream.withheld) = (None, None);
         stream.buffer.truncate(keep.bare(), &mut self.spool.dropped);
         stream.marks = stream.marks.up_to(head);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}

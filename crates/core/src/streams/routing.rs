@@ -14,7 +14,7 @@ impl Streams {
     /// Says where the stream's data now comes from.
     pub fn set_source(&mut self, id: StreamId, source: Source) {
         self.close_channel(id);
-        if self.streams[id].is_withheld {
+        if self.streams[id].withheld.is_some() {
             self.truncate(id, crate::checkpoints::Pos::START);
         }
         if let Source::Ended { ending, settled } = &source {
@@ -63,16 +63,6 @@ impl Streams {
     /// From now on nothing is let go for having been read.
     pub fn keep_whole(&mut self, id: StreamId) {
         self.streams[id].retained = true;
-    }
-
-    /// Its readers get nothing until it has ended, so the spool must hold all of it.
-    pub fn withhold(&mut self, id: StreamId) {
-        self.streams[id].is_withheld = !self.streams[id].head.ended();
-    }
-
-    pub fn stop_withholding(&mut self, id: StreamId) {
-        self.streams[id].is_withheld = false;
-        self.touch(id);
     }
 
     /// Keeps the stream for a reader that gives its place to an earlier step. If the spool has already failed it in that,

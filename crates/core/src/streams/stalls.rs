@@ -92,17 +92,17 @@ impl Streams {
     /// Whether the stream may take more than its window.
     pub(super) fn may_run_ahead(&self, id: StreamId) -> bool {
         let (stream, buffer) = (&self.streams[id], self.limits.buffer_bytes);
-        let whole_quota =
-            (stream.stall.stuck && stream.stall.starving) || stream.is_withheld || self.must_come_whole(id);
+        let awaits_stretch = self.awaits_stretch(id);
+        let whole_quota = (stream.stall.stuck && stream.stall.starving) || awaits_stretch || self.must_come_whole(id);
         let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
         // Others may fill the memory, but a starved reader can always be fed through the stream's reserved share. So
         // can a later item go on, if no write will make room: otherwise it holds a sender that an earlier one may need.
-        let urgent = stream.stall.starving || stream.is_withheld || (stream.eager && self.spool.is_idle());
+        let urgent = stream.stall.starving || awaits_stretch || (stream.eager && self.spool.is_idle());
         let reserved = urgent && stream.buffer.unsaved_bytes() <= self.limits.window_bytes_min;
         // What waits for an engine gains nothing by piling up in front of a busy disk.
         let piles_up = self.backlog.is_mostly_waiting && self.spool.is_saturated();
         let fits = (self.usage.memory < self.run_ahead_memory() && !piles_up) || reserved;
-        (stream.eager || stream.stall.draining || stream.is_withheld) && fits && self.usage.unread < allowed
+        (stream.eager || stream.stall.draining || awaits_stretch) && fits && self.usage.unread < allowed
     }
 
     /// Whether the stream must wait for a slow disk. What it retains piles up however fast its readers are.
@@ -164,7 +164,7 @@ impl Streams {
     }
 
     pub fn review_stall(&mut self, id: StreamId, diagnosis: Diagnosis) {
-        if self.streams[id].is_withheld && !self.may_run_ahead(id) && self.is_spool_full(id) {
+        if self.awaits_stretch(id) && !self.may_run_ahead(id) && self.is_spool_full(id) {
             self.events.push_back(super::Event::NoRoomToCompare(id));
         }
         // In a storm thousands of streams stand still for minutes, and waking them all would take the engine's time.

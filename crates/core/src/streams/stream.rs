@@ -5,6 +5,7 @@ use super::receiving::Inbound;
 use super::sending::Sender;
 use super::stalls::Stall;
 use super::windows::Usage;
+use super::withholding::Withheld;
 use super::{ReaderId, StreamId};
 use crate::Time;
 use crate::checkpoints::{End, Marks, Pos};
@@ -50,9 +51,9 @@ pub(super) struct Stream {
     pub head: Pos,
     /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
-    /// Whether its readers wait for its end, since it is being made again and may differ.
+    /// If it is being made again, and may differ.
     #[serde(skip)]
-    pub is_withheld: bool,
+    pub withheld: Option<Box<Withheld>>,
     /// Its positions are bare: they get their stamps from `marks` as they are given out.
     #[serde(skip)]
     pub buffer: Buffer,
@@ -245,7 +246,7 @@ impl Stream {
             readers: Vec::new(),
             head: Pos::START,
             presumed: false,
-            is_withheld: false,
+            withheld: None,
             buffer: Buffer::default(),
             marks: Marks::default(),
             barriers: VecDeque::new(),

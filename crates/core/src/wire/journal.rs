@@ -42,13 +42,6 @@ pub fn is_lease(record: &[u8]) -> bool {
     !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_))))
 }
 
-/// What stays of a record if every step is to start afresh. `None` if one may not, or the record is damaged.
-pub fn without_work(record: &[u8]) -> Option<Vec<u8>> {
-    let entries = decode(record).collect::<Result<Vec<_>, _>>().ok()?;
-    let has_claim = entries.iter().any(|entry| matches!(entry, Entry::Claim(_)));
-    (!has_claim).then(|| encode(entries.into_iter().filter(|entry| !matches!(entry, Entry::Update(_)))))
-}
-
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
     let add = |record, entry| postcard::to_extend(&entry, record).expect("an entry always encodes");
     entries.into_iter().fold(Vec::new(), add)

@@ -479,6 +479,7 @@ fn conclude(
             return driver.abandon(None);
         }
         let result = health.map_or(Ok(()), |health| health.and_then(|()| store.confirm_success()));
+        store.begin_clean_up();
         if ownership.confirm() {
             driver.hand_in([Input::Journalled { id, result }]);
         }

@@ -13,7 +13,6 @@ mod ownership;
 mod ports;
 mod reception;
 mod records;
-mod reopening;
 pub mod reporting;
 mod rolling;
 mod scratch;
@@ -244,12 +243,12 @@ impl Successor {
             false => Ok(!reception.is_cancelled()),
         };
         let opened = opened.and_then(|(store, _)| {
-            let checked = if only_ends || success.is_some() { Ok(()) } else { store.check_input(may_wait) };
-            let Err(refusal) = checked else { return Ok((store, records)) };
-            let records = reopening::take_end_back(&store, &state, records, refusal);
-            Ok((store, records.map_err(offshoot_storage::Error::Run)?))
+            if !only_ends && success.is_none() {
+                store.check_input(may_wait).map_err(offshoot_storage::Error::Run)?;
+            }
+            Ok(store)
         });
-        let (store, records) = opened.map_err(|error| match error {
+        let store = opened.map_err(|error| match error {
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();

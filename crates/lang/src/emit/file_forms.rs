@@ -5,9 +5,7 @@
 
 use super::local_paths::LocalPaths;
 use super::walk;
-use offshoot_graph::{
-    Command, CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId,
-};
+use offshoot_graph::{CommandOption, Expr, FileForm, Graph, GraphId, Node, Op, Program, Shape, Type, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
@@ -91,7 +89,7 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)]) {
                 match op {
                     Op::Each { body, .. } if need.is_laid_out || need.is_packed => _ = noted.insert((*body, output)),
                     // Its readers must start again with it, or get a mixture.
-                    Op::Command(command) if need.is_laid_out || shows_times(command, need.times) => {
+                    Op::Command(command) if need.is_laid_out || need.times != Times::Unseen => {
                         command.options.remove(&CommandOption::Repeatable);
                         command.has_times_packed |= need.times == Times::Packed;
                     }
@@ -101,28 +99,6 @@ pub fn choose(graphs: &mut [Graph], entries: &[(GraphId, usize)]) {
         }
     }
     noted.into_iter().for_each(|(body, output)| note_item(&mut graphs[body as usize], output));
-}
-
-/// Files from `emit` are there to be saved early. They come in the order of their times, which a later attempt keeps.
-/// Kept files come in the order of their paths, so only one may follow.
-fn shows_times(command: &Command, times: Times) -> bool {
-    times == Times::Packed || times == Times::Saved && (!command.has(CommandOption::Emit) || may_keep_several(command))
-}
-
-/// A name with an extension is taken for a file's.
-fn may_keep_several(command: &Command) -> bool {
-    let names_a_file = |glob: &[u8]| {
-        let name = glob.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        !glob.iter().any(|byte| b"*?[".contains(byte)) && name.iter().skip(1).any(|&byte| byte == b'.')
-    };
-    let lists = [CommandOption::Keep, CommandOption::KeepOptional].map(|option| command.options.get(&option));
-    match lists {
-        [None, None] => false,
-        [Some(Expr::List(globs)), None] | [None, Some(Expr::List(globs))] => {
-            !matches!(&globs[..], [Expr::Const(Value::String(glob))] if names_a_file(glob))
-        }
-        _ => true,
-    }
 }
 
 /// Lets a run's files carry less, where its arguments show that they are saved on a disk and not in an object store,

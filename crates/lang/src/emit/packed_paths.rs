@@ -1,10 +1,8 @@
-//! Tells each `tar` how many of its paths to remember, so as to notice files that clash.
+//! Tells each `tar` whether to remember its paths, so as to notice files that clash.
 
 use super::walk;
 use offshoot_graph::{CommandOption, Expr, Graph, GraphId, Node, Op, Value, WireId};
 
-/// So many fit in a saved state, without which nothing of an endless input would be acknowledged.
-const RECENT_PATHS: i64 = 512;
 /// Bounds the search upstream. Past it, the files may clash.
 const STEPS_FOLLOWED_MAX: usize = 64;
 
@@ -13,15 +11,11 @@ fn name_of(node: &Node) -> &str {
 }
 
 pub fn choose(graphs: &mut [Graph]) {
-    let is_endless = |node: &Node| {
-        name_of(node) == "stdin" || matches!(&node.op, Op::Command(command) if command.has(CommandOption::Live))
-    };
-    let most = if graphs.iter().flat_map(|graph| &graph.nodes).any(is_endless) { RECENT_PATHS } else { i64::MAX };
     for id in 0..graphs.len() {
         for at in 0..graphs[id].nodes.len() {
             if name_of(&graphs[id].nodes[at]) == "tar" {
                 let files = graphs[id].nodes[at].inputs[0];
-                let most = if is_one_tree(graphs, id, files, &mut { STEPS_FOLLOWED_MAX }) { 0 } else { most };
+                let most = if is_one_tree(graphs, id, files, &mut { STEPS_FOLLOWED_MAX }) { 0 } else { i64::MAX };
                 graphs[id].nodes[at].args.push(Expr::Const(Value::Int(most)));
             }
         }

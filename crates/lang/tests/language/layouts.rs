@@ -29,11 +29,9 @@ fn a_command_whose_times_are_saved_or_packed_is_not_repeatable() {
         ("keep", r#"each(f => f) | write_files("out")"#, false),
         ("keep", "tar()", true),
         ("keep", r#"each(f => f.data | file(f.path)) | write_files("out")"#, true),
-        (r#"emit_when: "named", emit"#, r#"write_files("out")"#, true),
-        (r#"keep: ["index.m3u8"], emit_when: "named", emit"#, r#"write_files("out")"#, true),
-        (r#"keep: ["*.o"], emit_when: "named", emit"#, r#"write_files("out")"#, false),
-        (r#"keep: ["build"], emit_when: "named", emit"#, r#"write_files("out")"#, false),
-        (r#"keep: ["a.o"], keep_optional: ["z.c"], emit_when: "named", emit"#, r#"write_files("out")"#, false),
+        (r#"emit_when: "named", emit"#, r#"write_files("out")"#, false),
+        (r#"keep: ["index.m3u8"], emit_when: "named", emit"#, r#"write_files("out")"#, false),
+        (r#"emit_when: "named", emit"#, r#"each(f => f.data | file(f.path)) | write_files("out")"#, true),
     ] {
         let body = format!(r#"exec(["make"], {option}: ["*"], repeatable: true).files | {rest}"#);
         assert_eq!(command(&body).has(CommandOption::Repeatable), stays, "{body}");

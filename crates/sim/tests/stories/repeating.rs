@@ -189,6 +189,39 @@ fn nothing_is_saved_of_remade_output_that_differs_though_only_its_start_is_read(
 }
 
 #[test]
+fn remade_output_that_outgrows_the_spool_is_passed_on_only_in_stretches_that_agree() {
+    for (bytes, differs, status) in [
+        (8_000, "", Status::Succeeded),
+        (8_000, r#", "differs_from=10", "same_length=1""#, Status::Diverged),
+        (300_000, "", Status::OverLimit),
+    ] {
+        story(&format!(
+            r#"
+            let build = exec(["build", "prelude={bytes}"{differs}], repeatable: true)
+            let gate = exec(["gate"], after: [exec(["test"], after: [build])])
+            if gate.status >= 0 {{ build | take(20) | write("out") }}
+            "#
+        ))
+        .with(|it| {
+            let limits = &mut it.settings.limits;
+            (limits.buffer_bytes, limits.page_bytes, limits.chunk_bytes_max) = (512, 64, 64);
+            (limits.window_bytes_min, limits.window_bytes_max, it.weather.spool_bytes) = (64, 128, Some(600));
+        })
+        .tell(|run| {
+            run.keep_running("gate");
+            run.until(|run| run.starts("gate") == 1);
+            run.wait_ms(20_000);
+
+            run.kill(run.root());
+            run.let_exit("gate");
+            run.await_ending(status);
+
+            assert_eq!(run.acknowledged("out"), if status == Status::Succeeded { 20 } else { 0 });
+        });
+    }
+}
+
+#[test]
 fn an_item_that_was_joined_long_ago_is_compared_when_it_runs_again() {
     let places = [("", ""), ("on pool(size: 1)", ""), ("", "on engine()")];
     for ((inner, outer), bytes) in places.into_iter().flat_map(|it| [(it, 3), (it, 3000)]) {

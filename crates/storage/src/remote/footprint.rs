@@ -10,13 +10,15 @@ use crate::encoding::key_of;
 use crate::error::Result;
 use crate::footprint::{Paths, replaced};
 use crate::journal::Entry;
+use crate::misses::Sought;
 use crate::root::Root;
-use crate::sources::changed;
 use crate::sources::pattern::Pattern;
+use crate::sources::{came_or_went, changed};
 use crate::store::OutputEvent;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use offshoot_graph::Location;
 use offshoot_graph::Release;
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object};
@@ -106,6 +108,8 @@ enum Check {
     /// With its identity.
     Source(String, u64),
     Url(String),
+    /// An object that a `try` didn't find.
+    Missing(String),
     Output(String),
 }
 
@@ -140,6 +144,16 @@ impl<'a> Audit<'a> {
             Fact::Downloaded { name, is_whole: false } => self.pass_over(name.clone()),
         }
         Ok(())
+    }
+
+    /// Fails, now or later, if an object that was missing has come, other than from the run itself.
+    pub fn recall_miss(&mut self, sought: &Sought) -> Result<()> {
+        match sought {
+            Sought::Path(name) if Location::is_remote(name) => {
+                self.add(Check::Missing(String::from_utf8_lossy(name).into()))
+            }
+            Sought::Path(_) | Sought::Glob(_) => Ok(()),
+        }
     }
 
     pub fn finish(mut self) -> Result<Audited> {
@@ -185,7 +199,7 @@ impl<'a> Audit<'a> {
 
 impl Check {
     fn name(&self) -> &str {
-        let (Self::Source(name, _) | Self::Url(name) | Self::Output(name)) = self;
+        let (Self::Source(name, _) | Self::Url(name) | Self::Missing(name) | Self::Output(name)) = self;
         name
     }
 
@@ -193,7 +207,7 @@ impl Check {
     fn is_met_by(&self, root: &Root, listed: &Head) -> Result<bool> {
         match self {
             Self::Source(_, was) => Ok(listed.etag.is_some() && identity(listed.etag.as_deref(), listed.len) == *was),
-            Self::Url(_) => Ok(false),
+            Self::Url(_) | Self::Missing(_) => Ok(false),
             Self::Output(name) => root.identities.lock().is_known(own_version(name, listed)),
         }
     }
@@ -206,6 +220,10 @@ impl Check {
                 head => Ok(head.is_none().then(|| name.clone())),
             },
             Self::Url(url) => Ok((!web::check_unchanged(root, url).await?).then(|| url.clone())),
+            Self::Missing(name) => match look(name).await? {
+                Some(head) if run_of(&head.metadata) != Some(root.run_id) => came_or_went(name, true),
+                _ => Ok(None),
+            },
             Self::Output(name) => match look(name).await?.map(|head| run_of(&head.metadata)) {
                 None => super::endpoints::check_missing(root, name).map(|()| None),
                 Some(Some(run)) if run != root.run_id => replaced("another run", Path::new(name)),

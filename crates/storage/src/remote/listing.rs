@@ -53,7 +53,7 @@ pub fn read_files(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<B
 pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim: ClaimFn) -> Result<bool> {
     let mut listing =
         list(store, url, (start.args, start.path, start.value_bytes_max), &Position::default(), Some(claim))?;
-    wait(async {
+    let is_empty = wait(async {
         loop {
             listing.fill_window().await?;
             let Some((path, (_, len))) = listing.window.pop_first() else { return Ok(true) };
@@ -69,7 +69,12 @@ pub fn matches_nothing(store: &Arc<Store>, url: &ObjectUrl, start: Start, claim:
                 return Ok(false);
             }
         }
-    })
+    });
+    if is_empty == Ok(true) {
+        listing.matches.push(None);
+        listing.record()?;
+    }
+    is_empty
 }
 
 /// Takes the place of a source's claim on all that a glob could match.

@@ -5,6 +5,7 @@ use super::{listing, wait, web};
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::misses::{Miss, Sought};
+use crate::sources::Look;
 use crate::sources::pattern::{is_optional, no_match};
 use crate::store::Store;
 use offshoot_graph::Location;
@@ -18,8 +19,10 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
     let claim = |sought| {
         wait(ask(store.clone(), Question::Misses { key, miss: Miss { look: start.path.into(), sought } })).map(drop)
     };
-    let (is_missing, message) = match location {
+    let (name, source, is_missing, message) = match location {
         Location::Object(url) if is_glob => (
+            url.to_string(),
+            None,
             !is_optional(start.args)
                 && listing::matches_nothing(store, &url, start, &|glob| claim(Sought::Glob(glob)))?,
             no_match(&url.to_string()),
@@ -31,15 +34,26 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
             if is_missing {
                 claim(Sought::Path(object.to_string().into()))?;
             }
-            (is_missing, format!("can't read `{url}`: there is no such object or bucket"))
+            (
+                object.to_string(),
+                Some(key_of(&object.to_string())),
+                is_missing,
+                format!("can't read `{url}`: there is no such object or bucket"),
+            )
         }
-        Location::Web(url) if !is_glob => (
-            web::is_absent(url, &web::name_of(url), &start)?,
-            format!("can't read `{}`: the server has no such page", web::name_of(url)),
-        ),
+        Location::Web(url) if !is_glob => {
+            let (name, known_as) = (web::name_of(url), reqwest::Url::parse(url).map_or(url.into(), String::from));
+            let is_missing = web::is_absent(url, &name, &start)?;
+            if is_missing && name == known_as {
+                wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: true }))?;
+            }
+            let message = format!("can't read `{name}`: the server has no such page");
+            (name, Some(key_of(&known_as)), is_missing, message)
+        }
         Location::Web(_) | Location::Path(_) => return Ok(None),
     };
-    let was_missing = wait(ask(store.clone(), Question::FirstSeen { key, value: is_missing.into() }))? != 0;
+    let look = Look::new(&start, name, is_glob, source, is_missing.into());
+    let was_missing = wait(ask(store.clone(), Question::Finds(look)))? != 0;
     Ok(was_missing.then_some(message))
 }
 

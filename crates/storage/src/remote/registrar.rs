@@ -105,6 +105,8 @@ pub(super) enum Question {
     Range(offshoot_graph::objects::ObjectRange),
     /// Gives the store's checksum of such an object, if the range is all of it.
     Checksum(offshoot_graph::objects::ObjectRange),
+    /// Gives what that step first found.
+    Finds(crate::sources::Look),
 }
 
 /// A refusal says whether it is a matter of a limit.
@@ -151,6 +153,7 @@ pub(super) async fn ask_for<T: DeserializeOwned>(store: Arc<Store>, question: Qu
                 .await
                 .or_else(|error| fail(error.to_string()))??,
             Question::FirstSeen { value, .. } => encode(&value),
+            Question::Finds(look) => encode(&look.finding),
             _ => encode(&0_u64),
         });
     };
@@ -187,6 +190,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::StagesPiece { object, step, is_wanted } => {
             super::upload::joining::decide(root, &object, step, is_wanted)?
         }
+        Question::Finds(look) => root.identities.lock().note_look(&root.journal, &look)?,
         Question::RunId => root.run_id,
         Question::Uploads { object } => super::leftovers::note_upload(root, object).map(done)?,
         Question::Endpoint { object } => Object::parse(object).map_or(0, |it| reach::endpoint_of(&it)),
@@ -197,6 +201,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             super::exposed::note_if_piece(root, &key)?;
             return Ok(encode(&offers::find(root, &bucket, &key, token)));
         }
+        Question::Misses { .. } if root.identities.lock().is_cleaning_up => 0,
         Question::Misses { key, .. } if root.identities.lock().is_known(key)? => 0,
         Question::Misses { miss, .. } => miss.claim(root).map(done)?,
         Question::Hides { object, look } => root.misses.is_hidden(Path::new(&object), &look)?.into(),

@@ -102,7 +102,11 @@ pub fn read(store: &Arc<Store>, url: &str, start: Start) -> Result<Box<dyn Treat
 /// The root knows it by the secret's place, so that a signature can be renewed.
 pub fn read_secret(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let place = start.args[0].to_text();
-    download(store, secret_url(store, &place)?, place.clone(), format!("the secret {place}"), start)
+    download(store, secret_url(store, &place)?, place.clone(), secret_name(&place), start)
+}
+
+pub fn secret_name(place: &str) -> String {
+    format!("the secret {place}")
 }
 
 pub fn secret_url(store: &Store, place: &str) -> Result<Url> {
@@ -149,9 +153,13 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
 pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     let answer = offshoot_s3::limits::briefly(CHECK_TIME_MAX, look(url, url, true)).await.and_then(Result::ok);
+    let was_missing = root.identities.lock().is_missing(key_of(&url))?;
     let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
-        return Ok(false);
+        return Ok(was_missing);
     };
+    if was_missing {
+        return crate::sources::came_or_went(url, true);
+    }
     let strong = etag_of(&answer).filter(|etag| etag.starts_with('"'));
     let strong = strong.map(|etag| (key_of(&url), key_of(&(Some(etag), None::<u64>))));
     let weak = weak_tags(&answer).into_iter().map(|(what, value)| (key_of(&(url, what)), value));

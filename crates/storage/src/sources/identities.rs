@@ -1,13 +1,19 @@
 //! What each source was like when the run first read it.
 
+use super::pattern::is_optional;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::{Entry, Journal};
 use crate::table::Table;
 use bytes::Bytes;
 use offshoot_os::path_bytes;
+use offshoot_treatment::Start;
+use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::Path;
+
+/// The identity of a source at which a `try` has found nothing to read.
+const MISSING: u64 = 0x6d69_7373_696e_6721;
 
 pub struct Identities {
     files: Table,
@@ -19,17 +25,32 @@ pub struct Identities {
     counts: HashMap<u64, u64>,
     /// By the ids of their snapshots.
     pub calls: HashMap<u64, super::snapshot::Call>,
+    /// Whether any of `files` is [`MISSING`].
+    has_missing: bool,
+    /// Whether `main` has ended. `finally` may look for what its commands have made or removed.
+    pub is_cleaning_up: bool,
 }
 
 impl Identities {
     pub fn new(state_folder: &Path) -> Self {
         let [files, versions, matches] = std::array::from_fn(|_| Table::new(state_folder));
-        Self { files, versions, matches, counts: HashMap::new(), calls: HashMap::new() }
+        Self {
+            files,
+            versions,
+            matches,
+            counts: HashMap::new(),
+            calls: HashMap::new(),
+            has_missing: false,
+            is_cleaning_up: false,
+        }
     }
 
     pub fn recall(&mut self, entry: &Entry) {
         match entry {
-            Entry::Source { key, identity } => self.files.insert(*key, *identity),
+            Entry::Source { key, identity } => {
+                self.has_missing |= *identity == MISSING;
+                self.files.insert(*key, *identity);
+            }
             Entry::Listed { key, first, identities } => {
                 let count = self.counts.entry(*key).or_default();
                 let known = count.checked_sub(*first).map_or(usize::MAX, |known| known as usize);
@@ -58,7 +79,7 @@ impl Identities {
     /// Fails if the run has read another version of the file at this canonical path.
     pub fn check_version(&mut self, path: &Path, version: u32) -> Result<()> {
         let key = key_of(&path_bytes(path));
-        if self.versions.get(key)?.is_some_and(|known| known != u64::from(version)) {
+        if self.is_missing(key)? || self.versions.get(key)?.is_some_and(|known| known != u64::from(version)) {
             return changed(path.display());
         }
         self.versions.insert(key, version.into());
@@ -100,11 +121,32 @@ impl Identities {
     }
 
     pub fn is_known(&self, key: u64) -> Result<bool> {
-        Ok(self.files.get(key)?.is_some())
+        Ok(self.get(key)?.is_some())
     }
 
     pub fn get(&self, key: u64) -> Result<Option<u64>> {
-        self.files.get(key)
+        Ok(self.files.get(key)?.filter(|&identity| identity != MISSING))
+    }
+
+    pub fn is_missing(&self, key: u64) -> Result<bool> {
+        Ok(self.has_missing && !self.is_cleaning_up && self.files.get(key)? == Some(MISSING))
+    }
+
+    /// Gives what this step first found, which is 0 if there was something to read. Fails if the run has seen otherwise.
+    pub fn note_look(&mut self, journal: &Journal, look: &Look) -> Result<u64> {
+        if let Some(first) = self.get(look.step)? {
+            return Ok(first);
+        }
+        let is_there = look.finding == 0;
+        let mut agrees =
+            self.is_cleaning_up || self.is_unchanged(journal, key_of(&("look", look.sought)), is_there.into())?;
+        if let Some(source) = look.source.filter(|_| agrees && !self.is_cleaning_up) {
+            agrees = match is_there {
+                true => !self.is_missing(source)?,
+                false => self.versions.get(source)?.is_none() && self.is_unchanged(journal, source, MISSING)?,
+            };
+        }
+        if agrees { self.first_seen(journal, look.step, look.finding) } else { came_or_went(&look.name, is_there) }
     }
 
     /// Whether the source is as it was.
@@ -115,11 +157,32 @@ impl Identities {
     /// The first identity that was given for `key`. The journal has it before any record that depends on what is read.
     pub fn first_seen(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<u64> {
         if let Some(known) = self.files.get(key)? {
-            return Ok(known);
+            return Ok(if known == MISSING && self.is_cleaning_up { identity } else { known });
         }
-        journal.append(&Entry::Source { key, identity })?;
-        self.files.insert(key, identity);
+        let entry = Entry::Source { key, identity };
+        journal.append(&entry)?;
+        self.recall(&entry);
         Ok(identity)
+    }
+}
+
+/// What a `try` has found where it is about to read.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Look {
+    name: String,
+    /// The keys of the step, of what it was given, and of the identity of the one source that this names.
+    pub step: u64,
+    sought: u64,
+    source: Option<u64>,
+    pub finding: u64,
+}
+
+impl Look {
+    pub fn new(start: &Start, name: String, is_glob: bool, source: Option<u64>, finding: u64) -> Self {
+        let given = start.args[0].as_bytes();
+        // A glob's exclusions count, and whether it may match nothing.
+        let sought = if is_glob { key_of(&(&start.args[..2], is_optional(start.args))) } else { key_of(&given) };
+        Self { name, step: key_of(&(start.path, given)), sought, source, finding }
     }
 }
 
@@ -160,6 +223,13 @@ pub fn listing_changed<T>(glob: &str, path: Option<&[u8]>) -> Result<T> {
     let place = path.map_or("its end".into(), |path| format!("`{}`", String::from_utf8_lossy(path)));
     fail(format!(
         "`{glob}` has changed since the run first read it: a file was changed, added or removed at {place}. Start a new run"
+    ))
+}
+
+pub fn came_or_went<T>(source: impl std::fmt::Display, is_there: bool) -> Result<T> {
+    let [then, now] = if is_there { ["missing", "there"] } else { ["there", "missing"] };
+    fail(format!(
+        "`{source}` has changed since the run first looked for it: it was {then}, and is now {now}. Start a new run"
     ))
 }
 

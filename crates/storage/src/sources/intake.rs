@@ -3,12 +3,12 @@
 //! Bytes that a root had read and not yet saved die with it, so what is left of the same pipe can't be trusted. If the
 //! input hadn't ended, a resumed run wants it again from its start, and checks it against the log. If it
 //! had, none is needed, but any that is given is checked too: that end may have been its producer's death.
-//! More input takes the end back, while nothing is acknowledged. So an end counts only as the log's last frame.
+//! A saved end is final. Logs of 0.4.0 may go on after one, so an end counts only as the last frame.
 
 use super::tape::Tape;
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, Folder};
-use crate::journal::{self, Entry, Journal, frames};
+use crate::journal::{Journal, frames};
 use crate::quota::Writing;
 use crate::root::Root;
 use crate::store::{OutputEvent, Store};
@@ -57,8 +57,6 @@ struct State {
     /// Whether the process has been signalled, so that an end of the input may be its producer's death.
     is_signalled: bool,
     is_said_to_be_empty: bool,
-    /// What this root is given beyond the saved end, and the hash of all before it.
-    rest: Option<(Input, Hasher)>,
 }
 
 pub enum Arrival {
@@ -72,30 +70,6 @@ impl Store {
     /// For a resumed run: an empty input is what the run was given, and not one that was forgotten.
     pub fn accept_empty_input(&self) {
         self.root().iter().for_each(|root| root.stdin.state.lock().is_said_to_be_empty = true);
-    }
-
-    /// Whether [`Self::check_input`] has only found more input, and no sink can rest on the saved end.
-    pub fn may_reopen_input(&self) -> Result<bool> {
-        let root = self.root()?;
-        let state = root.stdin.state.lock();
-        if state.rest.is_none() || state.opened.as_ref().is_none_or(|(log, _)| log.is_trimmed()) {
-            return Ok(false);
-        }
-        let mut has_acknowledged = false;
-        let (_, summary) =
-            journal::read(&root.folder.path, |entry| has_acknowledged |= matches!(entry, Entry::Settled(_)))?;
-        Ok(!has_acknowledged && summary.sinks.values().all(|sink| sink.acknowledged.is_first()))
-    }
-
-    /// Takes the saved end back. The journal must have no record of a step that has seen it.
-    pub fn reopen_input(&self) -> Result<()> {
-        let State { opened: Some((log, last_tag)), rest: Some((_, hasher)), .. } =
-            &mut *self.root()?.stdin.state.lock()
-        else {
-            return fail("`stdin` has nothing after its saved end");
-        };
-        *last_tag = Some(BEGIN);
-        log.append(&[BEGIN], || digest(hasher)).and_then(|()| log.sync())
     }
 }
 
@@ -149,14 +123,10 @@ impl Intake {
         let (log, last_tag) = state.opened.take().map_or_else(|| open(root), Ok)?;
         let has_begun = last_tag.is_some() || log.input_bytes() > 0;
         if last_tag != Some(END) {
-            let (copier, rest) = (self.copier(root, &log, state.input.take(), false), state.rest.take());
+            let copier = self.copier(root, &log, state.input.take(), false);
             // `resume` with no input mustn't pass for an input that was empty.
             let (intake, needs_input) = (self.clone(), root.incarnation > 1 && !state.is_said_to_be_empty);
-            let copy = move || match rest {
-                Some((input, hasher)) => Copier { input, hasher, ..copier }.copy_rest(false),
-                None => copier.run(has_begun, needs_input),
-            };
-            let run = move || copy().unwrap_or_else(|fault| intake.fail(fault));
+            let run = move || copier.run(has_begun, needs_input).unwrap_or_else(|fault| intake.fail(fault));
             std::thread::Builder::new().name("stdin".into()).spawn(run).cant("start reading", Path::new("stdin"))?;
         }
         Ok(state.log.insert(log).clone())
@@ -280,12 +250,7 @@ impl Copier {
         self.input = Box::new(Read::chain(io::Cursor::new(byte), self.input));
         let length = self.skip_saved()?;
         match self.input.read_exact(&mut byte) {
-            Ok(()) => {
-                let refusal = self.not_repeated(&format!("goes on after {length} bytes"));
-                self.intake.state.lock().rest =
-                    Some((Box::new(Read::chain(io::Cursor::new(byte), self.input)), self.hasher));
-                refusal
-            }
+            Ok(()) => self.not_repeated(&format!("goes on after {length} bytes")),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
             Err(error) => Err(error).cant("read", Path::new("stdin")),
         }

@@ -1,10 +1,12 @@
 //! Looks at a source's path before it starts, so that a `try` can catch that there is nothing to read.
 
 use super::pattern::{is_optional, no_match};
-use super::tree::{LocalGlob, canonical_so_far};
+use super::tree::{LocalGlob, canonical_so_far, matches_of};
+use super::{Identities, Look, came_or_went};
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::misses::{Miss, Sought};
+use crate::own_folder::moved;
 use crate::remote::web;
 use crate::root::{Root, end_of_links};
 use crate::store::Store;
@@ -12,7 +14,7 @@ use offshoot_graph::{Failure, Location};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Its number is journalled.
@@ -34,16 +36,46 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
             Ok(found) if !found.is_file() => Finding::Unreadable,
             found => finding(found.and_then(|_| File::open(&path)).map(drop)),
         };
-        // What has been added may be a link on the way, or what the path leads to.
-        let unfollowed = |part: &Path| Some(canonical_so_far(part.parent()?).join(part.file_name()?));
-        let links = path.ancestors().filter(|part| part.is_symlink()).filter_map(unfollowed);
-        for part in links.chain([canonical_so_far(&path)]) {
+        for part in possible_additions(&path) {
             if root.misses.is_hidden(&part, start.path)? {
                 return Ok(Finding::Missing);
             }
         }
         Ok(found)
     })
+}
+
+/// What has been added may be a link on the way, or what the path leads to.
+fn possible_additions(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let unfollowed = |part: &Path| Some(canonical_so_far(part.parent()?).join(part.file_name()?));
+    path.ancestors().filter(|part| part.is_symlink()).filter_map(unfollowed).chain([canonical_so_far(path)])
+}
+
+/// For a resumed run. Fails if there is now something to read on disk that its own sinks haven't put there.
+pub fn check_still_missing(root: &Root, sought: &Sought) -> Result<()> {
+    let is_readable =
+        |path: &Path| crate::confinement::check_path(path).is_ok() && path.is_file() && File::open(path).is_ok();
+    let is_foreign = |path: &Path| -> Result<bool> {
+        possible_additions(path).try_fold(true, |all, it| Ok(all && !root.misses.is_added(&it)?))
+    };
+    match sought {
+        Sought::Path(path) => {
+            let path = moved(path);
+            if is_readable(&path) && is_foreign(&path)? { came_or_went(path.display(), true) } else { Ok(()) }
+        }
+        Sought::Glob(glob) => {
+            let mut first = None;
+            for found in glob.walk(root)? {
+                match found {
+                    Ok(found) if found.metadata.is_file() && !is_readable(&found.on_disk) => return Ok(()),
+                    Ok(found) if first.is_none() && is_foreign(&found.on_disk)? => first = Some(found.on_disk),
+                    Ok(_) => {}
+                    Err(_) => return Ok(()),
+                }
+            }
+            first.map_or(Ok(()), |path| came_or_went(path.display(), true))
+        }
+    }
 }
 
 pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
@@ -69,8 +101,8 @@ pub fn files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 pub fn secret_url(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (root, place) = (store.root()?, start.args[0].to_text());
     let is_absent = web::is_absent(web::secret_url(store, &place)?.as_str(), &place, &start)?;
-    let was_absent =
-        root.identities.lock().first_seen(&root.journal, key_of(&(start.path, &place)), is_absent.into())?;
+    let look = Look::new(&start, place.clone(), false, Some(key_of(&web::secret_name(&place))), is_absent.into());
+    let was_absent = root.identities.lock().note_look(&root.journal, &look)?;
     let message = format!("can't read `{place}`: the server has no such page");
     Ok(Box::new(Report((was_absent != 0).then(|| Failure::new(start.name, &message, None)))))
 }
@@ -89,7 +121,8 @@ pub fn is_absent(path: &Path) -> bool {
     finding(path.metadata().map(drop)) == Finding::Missing
 }
 
-/// The first finding is journalled, so that every attempt at this step gives it. `messages` are for those that fail.
+/// The first finding is journalled, so that every attempt at this step gives it, and every other look must agree.
+/// `messages` are for those that fail.
 fn look(
     store: &Arc<Store>,
     start: Start,
@@ -116,11 +149,24 @@ fn look(
         Err(Fault::Failed(why)) => Some(why),
         found => {
             let mut found = found?;
-            if found != Finding::Readable && !root.identities.lock().is_known(key)? {
-                Miss { look: start.path.into(), sought: sought(root, &start, is_glob)? }.claim(root)?;
+            let is_first = |known: &Identities| Ok::<_, Fault>(!known.is_cleaning_up && !known.is_known(key)?);
+            let is_new_miss = found != Finding::Readable && is_first(&root.identities.lock())?;
+            let sought = sought(root, &start, is_glob)?;
+            let source = if let Sought::Path(path) = &sought { Some(key_of(path)) } else { None };
+            if is_new_miss {
+                Miss { look: start.path.into(), sought }.claim(root)?;
                 found = find(root)?;
             }
-            let first = root.identities.lock().first_seen(&root.journal, key, found as u64)?;
+            let (look, mut known) =
+                (Look::new(&start, start.args[0].to_text(), is_glob, source, found as u64), root.identities.lock());
+            if is_new_miss && is_glob && found == Finding::Missing {
+                let mut matches = matches_of(start.args, 0);
+                matches.push(None);
+                matches.check(&start.args[0].to_text(), |key, first, paths| {
+                    known.check_listed(&root.journal, key, first, paths)
+                })?;
+            }
+            let first = known.note_look(&root.journal, &look)?;
             first.checked_sub(1).and_then(|index| messages.into_iter().nth(index as usize))
         }
     };

@@ -15,7 +15,7 @@ pub mod stored;
 mod tape;
 pub mod tree;
 
-pub use identities::{Identities, Matches, changed};
+pub use identities::{Identities, Look, Matches, came_or_went, changed};
 pub use intake::Intake;
 pub use relinked::Relinked;
 

@@ -172,11 +172,6 @@ impl Tape {
         state.earlier.iter().chain([&state.last.0]).find(|part| part.input_bytes == bytes)?.digest
     }
 
-    pub fn is_trimmed(&self) -> bool {
-        let state = self.state.lock();
-        *state.earlier.first().unwrap_or(&state.last.0) != Part::FIRST
-    }
-
     pub fn input_bytes(&self) -> u64 {
         self.state.lock().input_bytes
     }

@@ -141,6 +141,14 @@ impl NotedGlob {
         Self { base: path_bytes(base).into(), key: key_of(&(path_bytes(base), &pattern)), pattern }
     }
 
+    /// Nothing, if it is of objects.
+    pub fn walk(&self, root: &Root) -> Result<impl Iterator<Item = <Walk as Iterator>::Item> + use<>> {
+        let (base, glob) = (crate::own_folder::moved(&self.base), self.pattern.to_glob()?);
+        let guard = Arc::new(Guard(Enclosure::of(root)?.cloned()));
+        let walk = || glob.walk(&base, None).guarded_by(guard);
+        Ok(base.is_absolute().then(walk).into_iter().flatten())
+    }
+
     /// Gives its key there.
     pub fn add_to(&self, globs: &mut Globs) -> Result<u64> {
         globs.add(&crate::own_folder::moved(&self.base), self.key, self.pattern.to_glob()?);
@@ -178,6 +186,10 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     files::start(&start, |position| list(store, start.args, &source, start.value_bytes_max, position))
 }
 
+pub(super) fn matches_of(args: &[Value], first: u64) -> Matches {
+    Matches::new(key_of(&(key_of(&&args[..2]), false)), first)
+}
+
 pub fn list(
     store: &Arc<Store>,
     args: &[Value],
@@ -196,7 +208,7 @@ pub fn list(
     let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
     let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
     // Both keys are in the journal. Each form has other headers.
-    let matches = Matches::new(key_of(&(key, false)), first);
+    let matches = matches_of(args, first);
     let (glob_key, key) = (key, key_of(&(key, form as u32)));
     Ok(LocalListing {
         store,

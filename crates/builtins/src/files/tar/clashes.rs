@@ -6,7 +6,7 @@ use offshoot_filetree::path_hash;
 use offshoot_graph::{EachItem, FileHeader, FileKind};
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 const PATH_BYTES: usize = 48;
 
@@ -14,8 +14,8 @@ const PATH_BYTES: usize = 48;
 pub struct Clashes {
     /// By a hash of the path.
     packed: BTreeMap<u64, Packed>,
-    /// Oldest first, if not all are remembered.
-    order: VecDeque<u64>,
+    /// Unused. Saved states have a place for it.
+    reserved: Vec<u64>,
     items_bytes: usize,
     /// The files whose paths the last one starts with. Among sorted paths, no other could have a file below it.
     stems: Vec<Bytes>,
@@ -49,16 +49,16 @@ fn of_items(path: &[u8], Earlier { numbers: [first, second], .. }: &Earlier) -> 
 }
 
 impl Clashes {
-    /// `paths_max` is how many it remembers.
-    pub fn start(&mut self, file: &FileHeader, paths_max: usize) -> Result<(), Fault> {
+    /// It `remembers` every path, unless they come from one sorted listing.
+    pub fn start(&mut self, file: &FileHeader, remembers: bool) -> Result<(), Fault> {
         let path = &file.path;
         self.stems.retain(|stem| path.starts_with(stem) && path != stem);
         if let Some(stem) = self.stems.iter().find(|stem| path[stem.len()] == b'/') {
             return Err(file_and_folder(stem));
         }
         self.stems.extend((file.kind != FileKind::Folder).then(|| Bytes::copy_from_slice(path)));
-        for slash in memchr::memchr_iter(b'/', path).filter(|_| paths_max > 0) {
-            if let Some(Packed::File { .. }) = self.note(&path[..slash], Packed::Folder, paths_max) {
+        for slash in memchr::memchr_iter(b'/', path).filter(|_| remembers) {
+            if let Some(Packed::File { .. }) = self.note(&path[..slash], Packed::Folder) {
                 return Err(file_and_folder(&path[..slash]));
             }
         }
@@ -66,15 +66,15 @@ impl Clashes {
     }
 
     /// `content` stands for all that an item's file is unpacked as.
-    pub fn end(&mut self, file: &FileHeader, content: u64, paths_max: usize) -> Result<(), Fault> {
+    pub fn end(&mut self, file: &FileHeader, content: u64, remembers: bool) -> Result<(), Fault> {
         let (path, items) = (&file.path, &file.notes.items[..]);
-        if paths_max == 0 {
+        if !remembers {
             return Ok(());
         }
         if file.kind == FileKind::Folder {
             // It takes the place of a file.
             if let Some(Packed::File { .. }) = self.packed.get(&path_hash(path)) {
-                self.note(path, Packed::Folder, paths_max);
+                self.note(path, Packed::Folder);
             }
             return Ok(());
         }
@@ -83,7 +83,7 @@ impl Clashes {
             Some(Packed::File { content, .. }) => *content,
             _ => content,
         };
-        match self.note(path, Packed::File { items: items.into(), content }, paths_max) {
+        match self.note(path, Packed::File { items: items.into(), content }) {
             Some(Packed::Folder) => return Err(file_and_folder(path)),
             Some(Packed::File { items: earlier, content }) if *earlier != *items => {
                 self.unsettled.get(path).map_or(Ok(()), |earlier| Err(of_items(path, earlier)))?;
@@ -106,15 +106,12 @@ impl Clashes {
     }
 
     /// Gives what had the path before.
-    fn note(&mut self, path: &[u8], packed: Packed, paths_max: usize) -> Option<Packed> {
+    fn note(&mut self, path: &[u8], packed: Packed) -> Option<Packed> {
         let weight = |packed: &Packed| if let Packed::File { items, .. } = packed { size_of_val(&**items) } else { 0 };
         let key = path_hash(path);
         self.items_bytes += weight(&packed);
         let earlier = self.packed.insert(key, packed);
-        self.order.extend(Some(key).filter(|_| earlier.is_none() && paths_max < u32::MAX as usize));
-        let oldest = if self.order.len() > paths_max { self.order.pop_front() } else { None };
-        let forgotten = oldest.and_then(|oldest| self.packed.remove(&oldest));
-        self.items_bytes = self.items_bytes.saturating_sub(earlier.iter().chain(&forgotten).map(weight).sum());
+        self.items_bytes = self.items_bytes.saturating_sub(earlier.as_ref().map_or(0, weight));
         earlier
     }
 

@@ -40,7 +40,7 @@ pub const TAR: Entry = Entry {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
         let (limit, state) = (Limit::of(start), State::default());
         let (more, clashes, compared) = Default::default();
-        let paths_max = start.args.get(1).map(|it| usize::try_from(it.as_int()).unwrap_or(usize::MAX));
+        let remembers = start.args.get(1) != Some(&Value::Int(0));
         drive(
             start,
             Tar {
@@ -49,7 +49,7 @@ pub const TAR: Entry = Entry {
                 limit,
                 state,
                 more,
-                paths_max,
+                remembers,
                 clashes,
                 compared,
                 held: None,
@@ -65,8 +65,8 @@ struct Tar {
     limit: Limit,
     state: State,
     more: More,
-    /// How many paths the compiler has it remember. A run of an earlier release checks none.
-    paths_max: Option<usize>,
+    /// Whether it remembers every path, as it must unless the compiler knows them to be of one listing.
+    remembers: bool,
     clashes: Clashes,
     /// The current file and a hash of it so far, if an item gave it.
     compared: Option<(FileHeader, blake3::Hasher)>,
@@ -110,12 +110,11 @@ fn short(hash: blake3::Hash) -> Hash {
 
 impl Tar {
     fn start_comparing(&mut self, file: &FileHeader) -> Result<(), Fault> {
-        let Some(paths_max) = self.paths_max else { return Ok(()) };
         self.limit
             .check(self.clashes.bytes() / PATH_LIST_VALUES_MAX, "a quarter of the list of the archive's paths")?;
-        self.clashes.start(file, paths_max)?;
+        self.clashes.start(file, self.remembers)?;
         if file.notes.items.is_empty() {
-            return self.clashes.end(file, 0, paths_max);
+            return self.clashes.end(file, 0, self.remembers);
         }
         let outline = (file.kind.name(), file.mode, &file.layout.target, &file.layout.holes);
         let mut content = blake3::Hasher::new();
@@ -232,8 +231,8 @@ impl Stage for Tar {
     }
 
     fn end_file(&mut self, out: &mut Output) -> Result<(), Fault> {
-        if let Some(((file, content), paths_max)) = self.compared.take().zip(self.paths_max) {
-            self.clashes.end(&file, u128::from_le_bytes(short(content.finalize())) as u64, paths_max)?;
+        if let Some((file, content)) = self.compared.take() {
+            self.clashes.end(&file, u128::from_le_bytes(short(content.finalize())) as u64, self.remembers)?;
         }
         match self.state.passing.take() {
             Some((size, 0)) => out.data(vec![0; padding(size)]),

@@ -190,6 +190,23 @@ fn a_try_catches_a_missing_object_and_a_glob_without_a_match() {
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn an_object_that_comes_after_a_try_has_missed_it_fails_the_run() {
+    use crate::saving::versions::{assert_notices, tried, two_looks};
+    let (object, glob) = (r#"read("s3://test/KEY")"#, r#"read_files("s3://test/KEY*")"#);
+    let ways = [object, glob].map(|it| [(it, tried(it), false), (it, format!("{it} | count()"), false)]);
+    with_bucket(|| {
+        for (n, (first, second, resumes)) in
+            ways.concat().into_iter().chain([(object, "range(1)".into(), true)]).enumerate()
+        {
+            let key = format!("coming/{n}");
+            let body = two_looks(&tried(first), &second).replace("KEY", &key);
+            assert_notices(&Folder::new(), &body, resumes, || put(&key, b"x"));
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn an_object_that_a_try_finds_missing_is_written_only_by_a_step_that_depends_on_that() {
     with_bucket(|| {
         for (name, look) in [("one", r#"read("{url}")"#), ("glob", r#"read_files("{url}*")"#)] {

@@ -41,6 +41,8 @@ fn a_missing_file_is_caught_and_stays_missing_after_a_resume() {
     let (state, _) = run.crash();
     folder.write("cache", "too late");
     folder.release("go");
+    folder.resume(&state, "").ends("failed").assert_says("it was missing, and is now there");
+    std::fs::remove_file(folder.path("cache")).unwrap();
     folder.resume(&state, "").succeeds();
     assert_eq!(folder.text("out"), "text - -1 can't read `cache`: there is no such file or folder");
 }

@@ -82,25 +82,25 @@ fn an_input_that_cannot_be_read_is_not_an_empty_one() {
 }
 
 #[test]
-fn resume_takes_a_saved_end_back_as_often_as_it_is_given_more() {
-    let folder = Folder::new();
+fn a_saved_end_is_final_though_nothing_is_acknowledged() {
     let body = r#"
         let size = stdin() | count()
         "{size}" | bytes() | sh("cat; hold reader") | write("out")"#;
-    let mut run = folder.start_body(body, "");
-    for (starts, input) in [(1, ""), (2, "first ")] {
+    for input in ["", "first "] {
+        let folder = Folder::new();
+        let mut run = folder.start_body(body, "");
         offer(&mut run, input.as_bytes());
-        run.until_held("reader", starts);
-        run = folder.resume(&run.crash().0, "");
+        run.until_held("reader", 1);
+        let (state, _) = run.crash();
+        folder.release("reader");
+        let mut refused = folder.resume(&state, "");
+        offer(&mut refused, b"first second");
+        refused.ends("failed").assert_says(&format!("goes on after {} bytes", input.len()));
+        let mut resumed = folder.resume(&state, "");
+        offer(&mut resumed, b"");
+        resumed.succeeds();
+        assert_eq!(folder.text("out"), input.len().to_string());
     }
-    offer(&mut run, b"first second");
-    run.until_held("reader", 3);
-    let (state, _) = run.crash();
-    folder.release("reader");
-    let mut resumed = folder.resume(&state, "");
-    offer(&mut resumed, b"");
-    resumed.succeeds();
-    assert_eq!(folder.text("out"), "12");
 }
 
 #[test]

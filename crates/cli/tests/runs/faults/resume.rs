@@ -230,6 +230,6 @@ fn a_repeatable_command_that_runs_again_is_compared_by_its_output_and_not_by_its
     (0..2).for_each(|_| _ = folder.resume(&state, "").ends("diverged"));
     assert_eq!(folder.tally("deploy"), 0);
     folder.write("tool", "1");
-    folder.resume(&state, "--memory 64MiB --spool 16MiB").ends("over_limit").assert_says("compared");
-    folder.resume(&state, "--spool 1GiB").succeeds();
+    folder.resume(&state, "--memory 64MiB --spool 16MiB").succeeds();
+    assert_eq!(folder.tally("deploy"), 1);
 }

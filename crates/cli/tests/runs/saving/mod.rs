@@ -18,6 +18,7 @@ mod sinks;
 mod sources;
 mod spooled;
 mod switching;
+pub mod versions;
 
 use crate::support::Folder;
 

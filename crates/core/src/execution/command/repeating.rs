@@ -1,13 +1,45 @@
 //! Compares a `repeatable` command that runs again with its finished attempt. Readers check only what they have read,
-//! but steps that went by its status rest on all that it gave. So new output reaches its readers only after it has
-//! been compared, if the spool can hold it.
+//! but steps that went by its status rest on all that it gave. So the last checkpoint of an attempt has digests along its
+//! output, and a later one passes each stretch on only after it has been compared.
 
 use super::STREAMS;
 use crate::checkpoints::{End, Pos, Update};
-use crate::execution::{Execution, NodeId, Producer};
+use crate::execution::{Execution, NodeId};
 use crate::streams::StreamId;
 use crate::{Outcome, Status};
+use bytes::Bytes;
 use offshoot_graph::{CommandOutput, Op};
+
+const STRETCHES_MAX: usize = 256;
+
+/// The offset and digest at the end of each stretch of one output.
+type Ends = Vec<(u64, u64)>;
+
+/// The state in an attempt's last checkpoint.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub(super) struct Stretches {
+    ends: [Ends; STREAMS.len()],
+}
+
+impl Stretches {
+    /// A stretch has at least `bytes_min`. They are joined as the output grows, and stay about equal.
+    pub fn note(&mut self, output: CommandOutput, head: Pos, bytes_min: u64) {
+        let ends = &mut self.ends[output as usize];
+        let length = bytes_min.max(head.offset / STRETCHES_MAX as u64 + 1).next_power_of_two();
+        if head.offset / length > ends.last().map_or(0, |&(offset, _)| offset / length) {
+            ends.push((head.offset, head.digest));
+            ends.dedup_by_key(|&mut (offset, _)| offset / length);
+            ends.retain(|&(offset, _)| offset >= length);
+        }
+    }
+
+    pub fn to_state(&self) -> Bytes {
+        match self.ends.iter().all(Vec::is_empty) {
+            true => Bytes::new(),
+            false => postcard::to_extend(self, Vec::new()).expect("it always encodes").into(),
+        }
+    }
+}
 
 impl Execution {
     /// Passes a command's last checkpoint up ahead of its status and its ends. A finished hand-off or item would drop it.
@@ -32,29 +64,31 @@ impl Execution {
         }
     }
 
-    /// The command's streams, each with the end that its finished attempt gave it.
-    fn earlier_ends(&self, id: NodeId) -> Vec<(StreamId, Pos)> {
+    /// The command's streams, each with the ends of the stretches that its finished attempt gave, and with its own end.
+    fn earlier_ends(&self, id: NodeId) -> Vec<(StreamId, Ends, Pos)> {
         let node = &self.nodes[id];
         let finished = (!node.step().nondeterministic).then(|| self.checkpoints.committed(&self.node_path(id)));
         let Some(finished) = finished.flatten() else { return Vec::new() };
-        let ends = STREAMS.into_iter().map(|output| (node.outs[output as usize], finished.outs[output as usize]));
-        ends.filter(|(_, earlier)| earlier.end == End::Full).collect()
+        let stretches: Stretches = postcard::from_bytes(&finished.state).unwrap_or_default();
+        let ends =
+            stretches.ends.into_iter().enumerate().map(|(port, ends)| (node.outs[port], ends, finished.outs[port]));
+        ends.filter(|(.., last)| last.end == End::Full).collect()
     }
 
     pub(super) fn withhold_if_repeated(&mut self, id: NodeId) {
-        self.earlier_ends(id).into_iter().for_each(|(out, _)| self.streams.withhold(out));
+        for (out, ends, last) in self.earlier_ends(id) {
+            let ends = ends.into_iter().map(|(offset, digest)| Pos::at(offset, digest));
+            self.streams.withhold(out, ends.chain([last.bare()]).collect());
+        }
     }
 
-    /// Running again is also how a reader gets what the spool couldn't keep, so only `once` and `live` commands refuse it.
     pub(in crate::execution) fn on_no_room_to_compare(&mut self, out: StreamId) {
-        let Producer::Node(id) = self.producers[out] else { return };
-        let node = &self.nodes[id];
-        if !node.plan.wires[node.step().node.outputs[node.port_of(out)] as usize].feeds_once {
-            return self.streams.stop_withholding(out);
+        if self.streams.is_known_to_differ(out) {
+            return self.diverge(out);
         }
         let message = format!(
-            "it ran again, and the spool ({} bytes) can't hold its output until that has been compared with what it gave \
-             before: raise --spool",
+            "it ran again, and the spool ({} bytes) can't hold the next stretch of its output until that has been compared \
+             with what it gave before: raise --spool",
             self.streams.spool_quota()
         );
         self.fail(Outcome::of(&self.stream_name(out), Status::OverLimit, &message));
@@ -63,6 +97,23 @@ impl Execution {
     /// For an attempt that has given all of its output.
     pub(super) fn output_that_differs(&self, id: NodeId) -> Option<StreamId> {
         let differs = |head: Pos, earlier| !head.ended() && head.with_end(End::Full) != earlier;
-        self.earlier_ends(id).into_iter().find(|&(out, end)| differs(self.streams.head(out), end)).map(|(out, _)| out)
+        self.earlier_ends(id).into_iter().find(|&(out, _, end)| differs(self.streams.head(out), end)).map(|it| it.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stretches_stay_few_and_short() {
+        let mut stretches = Stretches::default();
+        for offset in (1..20_000).map(|piece| piece * 700) {
+            stretches.note(CommandOutput::Stdout, Pos::at(offset, 0), 1000);
+            let ends = Vec::from_iter(stretches.ends[0].iter().map(|it| it.0));
+            let (starts, longest) = ([0].iter().chain(&ends), 700 + (offset / 120).max(2048));
+            assert!(ends.len() < STRETCHES_MAX, "{} at {offset}", ends.len());
+            assert!(starts.zip(ends.iter().chain([&offset])).all(|(start, end)| end - start <= longest), "at {offset}");
+        }
     }
 }
