@@ -1,13 +1,8 @@
 # joined-link-hides-behind-command
 
-Status: open
-Part: 3
-Summary: `head` reads a command's long output, joined with the `data` of a dangling link. The run fails if the `concat` is written inline, and succeeds if it has a `let`.
+Status: fixed
 
-- **Found by** a model, fixing caught-reader-misses-late-failure.
 - **How it showed.** `head` reads a command's long output, joined with the `data` of a dangling link. The run fails if the `concat`
   is written inline, and succeeds if it has a `let`.
-- **Promise.** LANG-2.
-- **Likely cause.** `of_outputs` (crates/core/src/plan/risks.rs) doesn't follow `FALLIBLE_START` through each output of a scope by
-  itself, so it leaves out a scope that holds a command, whose reader might wait in vain.
-- **Test.** `checks/open-bugs/tests/joined-link-hides-behind-command`, which is expected to fail.
+- **Fix.** It went with [the rule for early readers](../rule-gates.md). A checked command counts as fallible, and each output of a `let` is followed by itself.
+- **Test.** `checks/cases/joined-link-hides-behind-command`.

@@ -1,13 +1,9 @@
 # unrelated-output-keeps-stdin-end
 
-Status: open
-Part: 3
-Summary: The producer of `stdin()` is killed before the root. `resume` refuses the whole input if the run has acknowledged anything, started a `once` command or asked for an approval, even one that doesn't rest on that input.
+Status: limit
 
-- **Found by** a model, reading its own fix.
 - **How it showed.** The producer of `stdin()` is killed before the root. `resume` refuses the whole input if the run has
   acknowledged anything, started a `once` command or asked for an approval, even one that doesn't rest on that input.
-- **Promise.** RES-1.
-- **Likely cause.** `take_end_back` (crates/engine/src/root/reopening.rs) doesn't know what rests on the end.
-- **Tried.** Nothing beyond [the first fix](killed-producer-ends-stdin.md).
-- **Test.** `checks/open-bugs/tests/unrelated-output-keeps-stdin-end`, which is expected to fail.
+- **Why it stays.** A pipe doesn't say whether its writer finished or was killed. Taking a saved end back gave wrong answers, so
+  [it is final](../rule-one-version.md): `resume` refuses a longer input, and says to start a new run.
+- **Test.** `a_saved_end_is_final_though_nothing_is_acknowledged`, in `crates/cli/tests/runs/faults/input.rs`.

@@ -1,6 +1,9 @@
 #!/bin/bash
-# A `gunzip` that only an untaken branch reads fails the run on input that isn't gzip, if a `take` is behind it, and an `each`, a `try` or a treatment with several callers is on the way to the `if`. Move the `gunzip` into the branch.
-. "$(dirname "$0")/../lib.sh"
+# A `gunzip` that only an untaken branch reads fails the run on input that isn't gzip, if a `take` is behind it, and an `each`, a `try` or a treatment with several callers is on the way to the `if`.
+set -u
+W=$(mktemp -d); trap 'cd /; rm -rf "$W"' EXIT
+export OFFSHOOT_SCRATCH=$W/scratch
+cd "$W" || exit 2
 cat > p.flow <<'END'
 treatment pick(is_first: Bool, one: Stream<Byte>, other: Stream<Byte>) -> Stream<Byte> {
     if is_first { one } else { other }
@@ -11,5 +14,5 @@ treatment main(source: String) {
 }
 END
 seq 9 > log; gzip -k log
-[ "$("$OFFSHOOT" run -q p.flow source=log.gz)" = 1 ] || exit 99
+[ "$("$OFFSHOOT" run -q p.flow source=log.gz)" = 1 ] || exit 2
 [ "$("$OFFSHOOT" run -q p.flow source=log)" = 1 ]
