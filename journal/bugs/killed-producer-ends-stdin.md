@@ -11,3 +11,5 @@ Status: fixed
   why it ended.
 - **Test.** `resume_takes_a_saved_end_back_as_often_as_it_is_given_more` (crates/cli/tests/runs/faults/input.rs).
 - **Cost.** The saved input may now have frames after an end.
+
+[A saved end has since been made final](../rule-one-version.md), so that fix and its test are gone.
