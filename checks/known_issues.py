@@ -14,6 +14,8 @@ PARTS = {
     "2": "Hangs, memory, overlapping attempts, and runs that an ordinary event ends",
     "3": "Other broken promises and needless failures",
 }
+# A `limit` is what no fix can end, and a `contract` is what the manual now says should happen.
+CLOSED = ("fixed", "limit", "contract")
 README_SECTION = re.compile(r"(?<=^## Known issues\n).*?(?=^## )", re.DOTALL | re.MULTILINE)
 
 
@@ -31,10 +33,10 @@ def open_bugs() -> list[Bug]:
     bugs = []
     for entry in sorted((ROOT / "journal/bugs").glob("*.md")):
         fields = dict(re.findall(r"^(Status|Part|Summary): (.+)$", entry.read_text(), re.MULTILINE))
-        if fields.get("Status") in ("fixed", "limit"):
+        if fields.get("Status") in CLOSED:
             continue
         if fields.get("Status") != "open" or fields.get("Part") not in PARTS or "Summary" not in fields:
-            sys.exit(f"{entry} needs `Status: fixed` or `limit`, or else `Status: open`, a `Part:` and a `Summary:`")
+            sys.exit(f"{entry} needs a status of {CLOSED}, or else `Status: open`, a `Part:` and a `Summary:`")
         bugs.append(Bug(entry.stem, fields["Part"], fields["Summary"]))
     return bugs
 

@@ -1,6 +1,6 @@
 # head-never-stops-fallible-input
 
-Status: limit
+Status: contract
 
 - **Found by** a model.
 - **How it showed.** `head` has printed its two lines and exited, but the run never ends, since the endless input passes a

@@ -1,6 +1,6 @@
 # unrelated-output-keeps-stdin-end
 
-Status: limit
+Status: contract
 
 - **How it showed.** The producer of `stdin()` is killed before the root. `resume` refuses the whole input if the run has
   acknowledged anything, started a `once` command or asked for an approval, even one that doesn't rest on that input.
