@@ -39,6 +39,6 @@ that old code hadn't recorded. They would also have had to survive eleven other 
 
 ## What it costs
 
-Most stored runs of builds are refused: anything with `after`, `keep` or a pipeline in a script. About 20 of the history check's 64
-programs still resume. With the first table, 30 runs from each of four releases broke no claim, on a busy machine: 4, 4, 4 and 7 were
-refused and finished by their own release. Each machine pulls its images once more.
+Most stored runs of builds are refused: anything with `after`, `keep`, a pipeline in a script, or one command piped into another. So the
+upgrade check draws from fewer programs, and none that resumes has `s3://` outputs. On a busy machine, 80 runs from each of five
+releases broke no claim. Of each 80, 16 to 19 were refused and finished by their own release. Each machine pulls its images once more.
