@@ -119,6 +119,7 @@ trial() {  # MODE FIRST_PORT EARLIER_PROGRAM
         expect "the download of '$name'" "$sums" "$(cmp source "got-$name/out/copy" 2>&1 && cat "got-$name/out/sum")"
     done
     expect "what follows the checkpoint" "from step 100" "$(api $b "runs/${id[train]}/stdout")"
+    expect "the answer for a graph that no longer compiles" 409 "$(api $b "runs/${id[train]}/graph" -o /dev/null -w '%{http_code}')"
     expect "the count of builds behind the approval" 1 "$(wc -l < built)"
     expect "what was deployed" "$(cat built)" "$(cat deployed)"
     expect "what finally was told" succeeded "$(cat finally)"

@@ -189,11 +189,12 @@ async fn with_compiled<T: Send + 'static>(
         let program = match submitted {
             // The second release began the first one's queued runs in its own edition.
             Some((submission, edition)) => {
-                queue::compile(&submission, edition, &registry).or_else(|error| recorded().map_err(|_| error))?
+                queue::compile(&submission, edition, &registry).or_else(|error| recorded().map_err(|_| error))
             }
-            None => recorded().map_err(|error| Error::Conflict(error.to_string()))?,
+            None => recorded(),
         };
-        Ok(look(&program))
+        // An earlier release's program may no longer compile. That is no fault of the request, and the page does without it.
+        Ok(look(&program.map_err(|error| Error::Conflict(error.to_string()))?))
     })
     .await
 }
