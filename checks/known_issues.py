@@ -57,7 +57,7 @@ def page(bugs: list[Bug]) -> str:
 def readme_section(bugs: list[Bug]) -> str:
     worst = [bug.line() for bug in bugs if bug.part == "1"]
     harm = "can lose data, give a wrong answer, leak something or repeat a `once` command"
-    opening = f"These {harm}:\n\n{''.join(worst)}\n" if worst else f"No known bug {harm}. "
+    opening = f"These {harm}:\n\n{''.join(worst)}\n" if worst else f"Those limits aside, no known bug {harm}.\n"
     return f"\n{opening}[Known issues](KNOWN-ISSUES.md) lists all {len(bugs)} open bugs.\n\n"
 
 
