@@ -5,7 +5,7 @@ use offshoot_graph::{CommandOutcome::*, CommandSpec};
 use std::time::Duration;
 
 /// A daemon of its own writes beside it.
-const JOB: &str = r#"(setsid sh -c 'while :; do echo >> "$0/ticks"; sleep 0.01; done' "$NOTES" &)
+const JOB: &str = r#"(setsid sh -c 'while :; do echo >> "$0/ticks"; sleep 0.01; done' "$NOTES" >/dev/null 2>&1 &)
     echo $$ > "$NOTES/pid"; until [ -e "$NOTES/go" ]; do sleep 0.01; done; echo done"#;
 
 fn start(bench: &Bench, id: u64, notes: &Notes, spec: CommandSpec) {

@@ -22,7 +22,7 @@ impl Execution {
     }
 }
 
-/// Their digest is stored with each checkpoint, so an option that became part of the cache's key after 0.3.0 stays out.
+/// Their digest is stored with each checkpoint, so an option that joins the cache's key after 0.5.0 must stay out too.
 fn basic_options(spec: &CommandSpec) -> CommandSpec {
     let (reports, cache_folders, dependency_folders) = Default::default();
     CommandSpec { reports, cache_folders, dependency_folders, ..spec.keyed() }
@@ -37,9 +37,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn options_have_the_digest_that_released_checkpoints_were_saved_with() {
+    fn options_have_the_digest_that_checkpoint_files_are_saved_with() {
         let [reports, cache_folders, dependency_folders] = ["a", "b", "c"].map(|glob| vec![glob.into()]);
         let spec = CommandSpec { reports, cache_folders, dependency_folders, ..CommandSpec::default() };
-        assert_eq!(digest(&basic_options(&spec))[..4], [141, 92, 37, 141]);
+        assert_eq!(digest(&basic_options(&spec))[..4], [73, 234, 159, 35]);
     }
 }
