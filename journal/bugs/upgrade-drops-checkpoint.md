@@ -7,5 +7,5 @@ Status: fixed
   its saved checkpoint, and starts again from nothing.
 - **Cause:** Those options became part of the cache's key, and so of the digest that a checkpoint is saved with.
 - **Fix:** That digest leaves them out, as before.
-- **Test:** `options_have_the_digest_that_released_checkpoints_were_saved_with` (crates/core/src/execution/command/basis.rs).
+- **Test:** `options_have_the_digest_that_checkpoint_files_are_saved_with` (crates/core/src/execution/command/basis.rs).
 - **Cost:** None.
