@@ -36,3 +36,5 @@ own, 8 jobs each, and the lowest priority.
   wasn't on record. The check now answers as a user would, only at the upgrade itself, and still compares every byte.
 - Of 40 history campaigns, six at a time, two found their store dead. Their ports were chosen at random and bound seconds
   later, which makes a clash about that likely. They are now reserved, as are those of the cases.
+
+Its stages and builds have since been replaced: see [the gate](gate.md).
