@@ -134,7 +134,8 @@ fn as_many_files_as_memory_allows_come_back_within_it() {
 #[ignore = "needs root"]
 fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
     isolated(|namespace, folder| {
-        namespace.mount_small_disk(folder, "disk", 64);
+        // The run is over its limit as soon as less than the reserve of 1 GiB is free.
+        namespace.mount_small_disk(folder, "disk", 1024 + 64);
         let program = r#"treatment main() {
             sh('''head -c 200M /dev/zero''', repeatable: true) | sh('''hold go; wc -c''', same_path: true, repeatable: true) | stdout()
         }"#;
