@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** The fix of same-path-deadlock set input aside with no bound.
 
-**Fix.** It takes at most half of the room, and then holds its producer back.
+**Fix.** It takes at most half of the room, and then holds its producer back. The disk's reserve isn't room: once output
+had to wait without that, the input's own half of it ended the run as `over_limit`.
 
 **Test.** `attempts::lasting::a_step_that_waits_for_its_path_leaves_room_on_the_disk`, in `crates/cli/tests/runs`.
 

@@ -1,5 +1,6 @@
 //! What is fed to one of an attempt's inputs.
 
+use super::disk::RESERVE_BYTES;
 use super::spill::Spill;
 use super::{Attempt, KILLED, Step, trouble};
 use offshoot_graph::{CommandEvent, Piece};
@@ -66,11 +67,12 @@ impl Feeds {
     }
 }
 
-/// What is set aside may take half of the room on the scratch disk.
+/// What is set aside may take half of the room on the scratch disk. It spares a reserve that is there, since output that
+/// is trusted early can't flow without one.
 pub async fn has_room(attempt: &Attempt, all: &[Feeds]) -> bool {
     let (folder, bytes) = (attempt.resources.scratch.clone(), all.iter().map(|it| it.aside.len() as u64).sum::<u64>());
     let free_bytes = attempt.resources.on_disk(move || offshoot_os::free_disk_bytes(&folder)).await;
-    !free_bytes.is_ok_and(|free_bytes| free_bytes < bytes)
+    !free_bytes.is_ok_and(|free_bytes| free_bytes.checked_sub(RESERVE_BYTES).unwrap_or(free_bytes) < bytes)
 }
 
 /// Takes the next feed to any input, if there is room, to be used later. It gives false, and takes none, once `until` is ready.
