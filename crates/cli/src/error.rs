@@ -14,12 +14,13 @@ pub struct Error {
     pub text: String,
     /// The same for a terminal, if it differs.
     pub coloured: Option<String>,
+    pub refusal: Option<offshoot_run::Refusal>,
 }
 
 impl Error {
     /// The program or the command line is wrong, and nothing ran.
     pub fn invalid(message: impl Display) -> Self {
-        Self { status: Status::Invalid, text: format!("error: {message}"), coloured: None }
+        Self { status: Status::Invalid, text: format!("error: {message}"), coloured: None, refusal: None }
     }
 
     pub fn failed(message: impl Display) -> Self {
@@ -42,10 +43,16 @@ impl Error {
     }
 }
 
+impl From<offshoot_engine::Refused> for Error {
+    fn from(offshoot_engine::Refused { outcome, refusal }: offshoot_engine::Refused) -> Self {
+        Self { status: outcome.status, refusal, ..Self::invalid(outcome.message) }
+    }
+}
+
 impl From<clap::Error> for Error {
     fn from(error: clap::Error) -> Self {
         let text = error.render();
-        Self { status: Status::Invalid, text: text.to_string(), coloured: Some(text.ansi().to_string()) }
+        Self { status: Status::Invalid, text: text.to_string(), coloured: Some(text.ansi().to_string()), refusal: None }
     }
 }
 
@@ -61,7 +68,12 @@ impl From<offshoot_run::Error> for Error {
 
 impl From<offshoot_lang::Diagnostics> for Error {
     fn from(diagnostics: offshoot_lang::Diagnostics) -> Self {
-        Self { status: Status::Invalid, text: diagnostics.render(false), coloured: Some(diagnostics.render(true)) }
+        Self {
+            status: Status::Invalid,
+            text: diagnostics.render(false),
+            coloured: Some(diagnostics.render(true)),
+            refusal: None,
+        }
     }
 }
 

@@ -4,14 +4,14 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
 use offshoot_core::{Outcome, Secrets, Status};
-use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, REPLACED, Root};
+use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
 use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
-use offshoot_run::{Briefing, Cause, Ending, Options, Record};
+use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -70,7 +70,7 @@ impl Served {
             let is_forestalled = |id| is_shared && Record::read(state).is_ok_and(|it| it.is_some_and(|it| it.id != id));
             let cause =
                 Cause::of(&outcome, state).or_else(|| new_id.is_some_and(is_forestalled).then_some(Cause::Forestalled));
-            _ = Ending::now(outcome, cause, owes_finally).save(state, true);
+            _ = Ending { refusal: error.refusal, ..Ending::now(outcome, cause, owes_finally) }.save(state, true);
         }
         error
     }
@@ -268,7 +268,7 @@ impl Ready {
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),
             listen: options.listen,
         };
-        let outcome = root.run(launch).map_err(Error::invalid);
+        let outcome = root.run(launch).map_err(Error::from);
         if let Some(progress) = progress {
             progress.finish(outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::Succeeded));
         }
@@ -325,9 +325,11 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     let Outcome { status, message, subgraph, .. } = outcome.clone();
     let mut text = match status {
         Status::Succeeded => return Ok(()),
-        _ if message.starts_with(REPLACED) => return Err(Error::failed(message)),
+        _ if Ending::last(state).is_some_and(|it| it.refusal == Some(Refusal::Replaced)) => {
+            return Err(Error::failed(message));
+        }
         Status::Cancelled if offshoot_run::is_parking() => {
-            return Err(Error { status, text: format!("offshoot: {message}"), coloured: None });
+            return Err(Error { status, text: format!("offshoot: {message}"), coloured: None, refusal: None });
         }
         Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
@@ -341,7 +343,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     if !served.is_served() {
         text += &format!(" {}", crate::next_step::after(&outcome, state));
     }
-    Err(Error { status, text, coloured: None })
+    Err(Error { status, text, coloured: None, refusal: None })
 }
 
 /// From the last attempt at the command of exactly this name.

@@ -24,6 +24,6 @@ pub mod term;
 pub use briefing::Briefing;
 pub use error::Error;
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
-pub use outcome::{Cause, Ending, as_parked, begin_parking, is_interrupted, is_parking};
+pub use outcome::{Cause, Ending, Refusal, as_parked, begin_parking, is_interrupted, is_parking};
 pub use record::Record;
 pub use sources::Sources;

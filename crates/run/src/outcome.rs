@@ -18,12 +18,36 @@ pub struct Ending {
     pub cause: Option<Cause>,
     /// Something has run since the last `finally`.
     pub owes_finally: bool,
+    pub refusal: Option<Refusal>,
     /// The part of the outcome's `engine_seconds` that no earlier ending had.
     #[serde(default)]
     pub added_engine_seconds: f64,
     /// Its root refused it, since an earlier release began or accepted it.
     #[serde(default)]
     pub is_left_to_its_release: bool,
+}
+
+/// Why a run isn't a root's to carry on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// Another root has its local folder.
+    StillGoing,
+    /// Its term had an heir before it could begin.
+    TakenOver,
+    /// Another root has fenced it since.
+    Replaced,
+}
+
+impl Refusal {
+    /// Roots before release 0.5.0 said it only in words, which can't change any more.
+    fn in_earlier_words(message: &str) -> Option<Self> {
+        let words = [
+            ("another service took it over, or it was resumed elsewhere", Self::TakenOver),
+            ("another root has taken over the run", Self::Replaced),
+        ];
+        words.into_iter().find(|(words, _)| message.starts_with(words)).map(|(_, refusal)| refusal)
+    }
 }
 
 /// What ended a service's root through no fault of the run. The service resumes such a run, so `finally` waits.
@@ -94,6 +118,8 @@ struct Saved {
     added_engine_seconds: Option<f64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_left_to_its_release: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    refusal: Option<Refusal>,
 }
 
 impl Ending {
@@ -103,6 +129,7 @@ impl Ending {
             outcome,
             cause,
             owes_finally,
+            refusal: None,
             added_engine_seconds: 0.0,
             is_left_to_its_release: crate::changes::has_refused(),
         }
@@ -111,15 +138,26 @@ impl Ending {
     /// `None` while the run goes on, and if its root died.
     pub fn last(state: &Path) -> Option<Self> {
         let path = folder::local(state).join(OUTCOME);
-        let Saved { version, time, outcome, cause, owes_finally, added_engine_seconds, is_left_to_its_release } =
-            serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        let Saved {
+            version,
+            time,
+            outcome,
+            cause,
+            owes_finally,
+            refusal,
+            added_engine_seconds,
+            is_left_to_its_release,
+        } = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
         let time = time.or_else(|| path.metadata().ok()?.modified().ok().map(seconds))?;
+        let is_of_earlier_release = added_engine_seconds.is_none();
+        let refusal = if is_of_earlier_release { Refusal::in_earlier_words(&outcome.message) } else { refusal };
         let added_engine_seconds = added_engine_seconds.unwrap_or(outcome.engine_seconds);
         (version == VERSION).then_some(Self {
             time,
             outcome,
             cause,
             owes_finally,
+            refusal,
             added_engine_seconds,
             is_left_to_its_release,
         })
@@ -127,7 +165,7 @@ impl Ending {
 
     /// It need be `durable` only if a service would otherwise resume the run. The journal is the record of the work.
     pub fn save(self, state: &Path, durable: bool) -> io::Result<()> {
-        let Self { time, outcome, cause, owes_finally, added_engine_seconds, is_left_to_its_release } = self;
+        let Self { time, outcome, cause, owes_finally, refusal, added_engine_seconds, is_left_to_its_release } = self;
         let (time, added_engine_seconds) = (Some(time), Some(added_engine_seconds));
         let content = serde_json::to_vec(&Saved {
             version: VERSION,
@@ -135,6 +173,7 @@ impl Ending {
             outcome,
             cause,
             owes_finally,
+            refusal,
             added_engine_seconds,
             is_left_to_its_release,
         })?;
@@ -163,6 +202,20 @@ pub(crate) fn seconds(time: SystemTime) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_earlier_releases_refusal_is_read_from_its_words() {
+        let state = tempfile::tempdir().unwrap();
+        let saved = r#"{"version":1,"status":"failed","message":"another root has taken over the run, and carries it on",
+            "subgraph":null,"exit_code":null,"engine_seconds":0.5,"bytes_redone":0}"#;
+        fs::write(state.path().join(OUTCOME), saved).unwrap();
+        let earlier = Ending::last(state.path()).unwrap();
+        assert_eq!(earlier.refusal, Some(Refusal::Replaced));
+        for refusal in [None, Some(Refusal::TakenOver)] {
+            Ending { refusal, ..earlier.clone() }.save(state.path(), false).unwrap();
+            assert_eq!(Ending::last(state.path()).unwrap().refusal, refusal);
+        }
+    }
 
     #[test]
     fn an_outcome_that_was_saved_without_a_time_has_that_of_its_file() {

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
-use offshoot_engine::{EventFile, Successor};
+use offshoot_engine::{EventFile, Refused, Successor};
 use offshoot_run::{Briefing, Ending, GivenOptions, Record};
 use std::path::{Path, PathBuf};
 
@@ -83,7 +83,7 @@ fn advise(mut refusal: Error, state: &Path, served: &Served) -> Error {
 /// The file that hears of a refusal. That of a live root is left to it, although it may have ended meanwhile.
 fn events_to_end(state: &Path, given: Option<PathBuf>, refusal: &Error) -> Option<PathBuf> {
     let stored = stored_events_path(state);
-    if !refusal.text.contains(offshoot_storage::STILL_GOING) {
+    if refusal.refusal != Some(offshoot_run::Refusal::StillGoing) {
         return given.or(stored);
     }
     let real = |path: &PathBuf| path.canonicalize().ok();
@@ -108,8 +108,7 @@ pub fn resume(
         let program = record.sources.compile(&treatments.detached())?;
         record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program)).map(|()| program)
     };
-    let (mut successor, mut record, program) =
-        Successor::new(state, given.parse()?.timeout, compile).map_err(Error::invalid)?;
+    let (mut successor, mut record, program) = Successor::new(state, given.parse()?.timeout, compile)?;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
     successor.accepts_empty_input = empty_stdin;
     // Another root may have ended just before this one had the lock.
@@ -166,16 +165,17 @@ pub fn resume(
     };
     let (term, only_ends, timeout) = (prepared.term().cloned(), prepared.ended.is_some(), prepared.options.timeout);
     let ready = prepared.get_ready(state, true, || successor.is_cancelled())?;
-    let refused = |Outcome { status, message, .. }| Error { status, ..Error::invalid(message) };
-    let root = match succeeded.map_or_else(|| successor.take_over(term.as_ref(), only_ends, timeout), Err) {
-        Err(outcome) if outcome.status == Status::Succeeded => {
-            say!("the run has already succeeded");
-            ready.end_events(outcome.clone())?;
-            let saved = Ending::now(outcome.clone(), None, false).save(state, true);
-            return saved.map(|()| outcome).map_err(Error::failed_to("record how the run ended"));
-        }
-        root => root.map_err(refused)?,
-    };
+    let root =
+        match succeeded.map_or_else(|| successor.take_over(term.as_ref(), only_ends, timeout), |it| Err(it.into())) {
+            Err(Refused { outcome, .. }) if outcome.status == Status::Succeeded => {
+                let outcome = *outcome;
+                say!("the run has already succeeded");
+                ready.end_events(outcome.clone())?;
+                let saved = Ending::now(outcome.clone(), None, false).save(state, true);
+                return saved.map(|()| outcome).map_err(Error::failed_to("record how the run ended"));
+            }
+            root => root?,
+        };
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
     }
@@ -186,7 +186,7 @@ pub fn resume(
         root.store().lose_base(format!("the run's working directory `{directory}` isn't on this machine"), true);
     } else if record.is_movable && !only_ends {
         // The first root may have died before its journal had this.
-        root.store().note_uploaded_base().map_err(|fault| refused(fault.into()))?;
+        root.store().note_uploaded_base().map_err(|fault| Refused::from(Outcome::from(fault)))?;
     }
     let incarnation = root.store().incarnation();
     let outcome = ready.run(root, state, treatments);

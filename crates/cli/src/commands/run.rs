@@ -124,7 +124,7 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         say!("this run's state is in {}", state.display());
     }
     let ready =
-        root.appear().map_err(Error::invalid).and_then(|()| prepared.get_ready(state, false, || root.is_cancelled()));
+        root.appear().map_err(Error::from).and_then(|()| prepared.get_ready(state, false, || root.is_cancelled()));
     ready.and_then(|ready| ready.run(root, state, treatments)).inspect_err(|_| {
         folder::remove_run(state);
         _ = ignore_file.map(fs::remove_file);

@@ -177,7 +177,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
             let way = format!("\nTo carry on in the service: offshoot submit --resume {id}");
             let text =
                 format!("offshoot: {name}: {message}{}", crate::error::advice(&message, way).unwrap_or_default());
-            Err(Error { status, text, coloured: None })
+            Err(Error { status, text, coloured: None, refusal: None })
         }
         Err(_) => Err(Error::failed(format!("run {id} ended, and somebody has resumed it since"))),
     }

@@ -8,7 +8,7 @@ use super::ownership::{Loss, Watch};
 use super::records::Records;
 use super::reporting::{self, Notice, Outbox, Report};
 use super::standing::{self, Standing};
-use super::{Launch, Orchestrator, Ports, Root, Scratch, journal};
+use super::{Launch, Orchestrator, Ports, Refused, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::intermittent::{self, Sender};
@@ -72,7 +72,7 @@ struct Writers {
 }
 
 impl Live {
-    pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), String> {
+    pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), Refused> {
         let Launch { name, program, arguments, registry, base, mut settings, memory_bytes, seed, listen, .. } = launch;
         let (runtime, incarnation) = (&root.process.runtime().clone(), root.store.incarnation());
         let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
@@ -245,7 +245,7 @@ impl Live {
         if let Some(term) = launch.term.as_ref().filter(|_| incarnation == 1)
             && term.has_heir().map_err(|error| error.to_string())?
         {
-            return Err(offshoot_run::term::TAKEN_OVER.into());
+            return Err(Refused::taken_over());
         }
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
@@ -385,6 +385,7 @@ impl Live {
         if loss != Some(Loss::OutOfTouch)
             && let Err(error) = (offshoot_run::Ending {
                 added_engine_seconds,
+                refusal: (loss == Some(Loss::Replaced)).then_some(offshoot_run::Refusal::Replaced),
                 ..offshoot_run::Ending::now(outcome.clone(), cause, cause.is_some())
             })
             .save(&root.state, is_served)

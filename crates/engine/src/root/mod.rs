@@ -18,7 +18,6 @@ mod rolling;
 mod scratch;
 mod standing;
 
-pub use ownership::REPLACED;
 pub use ports::Ports;
 pub use reception::was_cancelled_awaiting_store;
 
@@ -31,7 +30,7 @@ use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
 use offshoot_run::term::{self, Term};
-use offshoot_run::{Record, folder};
+use offshoot_run::{Record, Refusal, folder};
 use offshoot_s3::limits::{stop_waiting, within};
 use offshoot_storage::{KeptDownloads, Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
@@ -62,6 +61,30 @@ pub struct Root {
     records: Option<Records>,
 }
 
+/// Why a root didn't begin.
+pub struct Refused {
+    pub outcome: Box<Outcome>,
+    pub refusal: Option<Refusal>,
+}
+
+impl Refused {
+    fn taken_over() -> Self {
+        Self { refusal: Some(Refusal::TakenOver), ..String::from(term::TAKEN_OVER).into() }
+    }
+}
+
+impl From<Outcome> for Refused {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome: outcome.into(), refusal: None }
+    }
+}
+
+impl From<String> for Refused {
+    fn from(message: String) -> Self {
+        Outcome::new(Status::Invalid, message).into()
+    }
+}
+
 /// The run counts as live, and can be cancelled, for as long as this lasts.
 struct Presence {
     control: Control,
@@ -70,12 +93,15 @@ struct Presence {
 }
 
 impl Presence {
-    fn new(state: &Path, process: &Process, reception: &Reception) -> Result<Self, String> {
+    fn new(state: &Path, process: &Process, reception: &Reception) -> Result<Self, Refused> {
         let is_left_over = |error: &std::io::Error| error.kind() == ErrorKind::ResourceBusy && control::has_died(state);
         let events = offshoot_os::outwait(|| EventFile::open(&Root::events_path(state), true), is_left_over);
         let events = events.map_err(|error| match error.kind() {
-            ErrorKind::ResourceBusy => format!("the run in `{}` {STILL_GOING}", state.display()),
-            _ => format!("cannot write in the state folder: {error}"),
+            ErrorKind::ResourceBusy => Refused {
+                refusal: Some(Refusal::StillGoing),
+                ..format!("the run in `{}` {STILL_GOING}", state.display()).into()
+            },
+            _ => format!("cannot write in the state folder: {error}").into(),
         })?;
         let (local, reception) = (folder::local(state), reception.clone());
         let control = process.runtime().block_on(Control::listen(&local, move |request| reception.ask(request)));
@@ -164,7 +190,7 @@ impl Successor {
         state: &Path,
         timeout: Option<Duration>,
         accept: impl FnOnce(&Record) -> Result<T, E>,
-    ) -> Result<(Self, Record, T), String> {
+    ) -> Result<(Self, Record, T), Refused> {
         let (process, reception) = start_process(timeout)?;
         let _downloads = KeptDownloads::begin();
         let record = within(timeout, || Record::require(state))
@@ -197,33 +223,34 @@ impl Successor {
     /// Replaces a live root if the state is in object storage, so whatever can be refused should have been by now.
     /// A service's root does so only while the run is in its `term`. One that `only_ends` it runs just `finally`.
     /// The error is a success if the store knows of one.
-    pub fn take_over(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+    pub fn take_over(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Refused> {
         within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
             self.open(term, only_ends, timeout)
         })
         .inspect_err(|_| stop_waiting())
     }
 
-    fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Outcome> {
+    fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Refused> {
         let Self { presence, process, reception, state, run_id, must_announce, _downloads, pipe_reader, .. } = self;
         let events = Events::default();
-        let invalid = |message: String| Outcome::new(Status::Invalid, message);
+        let invalid = |message: String| Refused::from(message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
         let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
         if term.map_or(Ok(false), Term::has_heir).map_err(unreadable)? {
-            return Err(invalid(term::TAKEN_OVER.into()));
+            return Err(Refused::taken_over());
         }
         if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(|it| invalid(it.to_string()))? {
-            return Err(success);
+            return Err(success.into());
         }
         // It is first asked once nothing else can refuse this root, since it ends the term of the run's last keeper.
-        let is_first_ask = Cell::new(true);
+        let (is_first_ask, has_heir) = (Cell::new(true), Cell::new(false));
         let announce = || url.filter(|_| must_announce).map_or(Ok(()), offshoot_run::take_overs::announce);
         let is_our_term = || {
             let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
                 Some(url) => announce().and_then(|()| term::succeed(url, term))?,
                 None => !term.map_or(Ok(false), Term::has_heir)?,
             };
+            has_heir.set(!is_ours);
             if is_ours { Ok(()) } else { Err(Fault::Failed(term::TAKEN_OVER.into())) }
         };
         let mut records = Records::new(&folder::local(&state));
@@ -249,17 +276,18 @@ impl Successor {
             Ok(store)
         });
         let store = opened.map_err(|error| match error {
+            _ if has_heir.get() => Refused::taken_over(),
             offshoot_storage::Error::Folder(message) => invalid(message),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();
-                fault.into()
+                Outcome::from(fault).into()
             }
         })?;
         if let Some(success) = success {
             // The last root may have died before the earlier records had left the bucket.
             conclusion::replace_records(&store, &success);
             offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(unreadable)?;
-            return Err(success);
+            return Err(success.into());
         }
         if self.accepts_empty_input {
             store.accept_empty_input();
@@ -313,7 +341,7 @@ impl Root {
     }
 
     /// Lets others find a new run, and cancel it. It must come before [`Root::run`].
-    pub fn appear(&mut self) -> Result<(), String> {
+    pub fn appear(&mut self) -> Result<(), Refused> {
         self.presence = Some(Presence::new(&self.place, &self.process, &self.reception)?);
         Ok(())
     }
@@ -342,7 +370,7 @@ impl Root {
 
     /// Returns once the run has ended and its engines, commands and scratch data are gone. An error means that nothing
     /// ran. The process must then exit, which ends any treatment that is still blocked.
-    pub fn run(mut self, launch: Launch) -> Result<Outcome, String> {
+    pub fn run(mut self, launch: Launch) -> Result<Outcome, Refused> {
         let scratch = Scratch::prepare(launch.scratch.as_deref(), &self.state);
         let timeout = launch.settings.timeout;
         end_patience_after(timeout);

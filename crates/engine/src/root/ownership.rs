@@ -9,8 +9,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
 
-/// How the message of a root that was replaced begins.
-pub const REPLACED: &str = "another root has taken over the run";
 /// No store could be relied on to answer within less.
 const LEASE_MIN: Duration = Duration::from_secs(1);
 /// How long a root that has failed anyway asks whether it was replaced.
@@ -26,12 +24,11 @@ pub enum Loss {
 impl Loss {
     pub fn outcome(self) -> Outcome {
         let message = match self {
-            Self::Replaced => format!("{REPLACED}, and carries it on"),
-            Self::Doubled => "another root, with a copy of the state folder, is writing this run's outputs".into(),
+            Self::Replaced => "another root has taken over the run, and carries it on",
+            Self::Doubled => "another root, with a copy of the state folder, is writing this run's outputs",
             Self::OutOfTouch => {
                 "the run's state couldn't be reached for a whole --lease, so this root stopped: another \
                 may have been given the run"
-                    .into()
             }
         };
         Outcome::new(Status::Failed, message)

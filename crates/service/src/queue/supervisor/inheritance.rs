@@ -41,6 +41,7 @@ impl Supervisor {
         }
         if is_take_over {
             if !self.succeed_terms_from(own.named(self.row.first_term.clone()), &own).await {
+                self.has_met_heir = true;
                 return Some(Outcome::new(Status::Failed, TAKEN_OVER));
             }
             // A root may have begun just before its term ended.

@@ -18,7 +18,7 @@ use inheritance::in_store;
 use offshoot_core::{Outcome, Status};
 use offshoot_run::residence::is_last_root_by_hand;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
-use offshoot_run::{Cause, Ending};
+use offshoot_run::{Cause, Ending, Refusal};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -34,8 +34,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 const ROOM_PATIENCE_MIN: Duration = Duration::from_secs(15);
 const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
-const WAS_GONE: &str = "it was gone when the service started";
-const WAS_SILENT: &str = "it and its replica fell silent";
 
 struct Supervisor {
     queue: Arc<Queue>,
@@ -53,6 +51,8 @@ struct Supervisor {
     dismissal: Arc<Notify>,
     /// The time of the last ending that was looked at.
     seen_ending: Option<f64>,
+    /// It, or a root of its term, has found the run in another's hands.
+    has_met_heir: bool,
     room_patience: Duration,
     /// Most of the disk was free after it had last stopped the run.
     had_ample_room: bool,
@@ -89,6 +89,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         traces_on_host: None,
         dismissal: dismissal.clone(),
         seen_ending: None,
+        has_met_heir: false,
         room_patience: ROOM_PATIENCE_MIN,
         had_ample_room: false,
     };
@@ -99,6 +100,29 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
     let mut supervisors = queue.supervisors.lock();
     if supervisors.get(&id).is_some_and(|(_, task)| task.id() == tokio::task::id()) {
         supervisors.remove(&id);
+    }
+}
+
+/// What a supervisor has seen of a root's end.
+enum RootEnd {
+    /// In words that are only for people.
+    Exited(String),
+    /// The run was cancelled first.
+    NeverStarted,
+    /// Before the service started.
+    Gone,
+    /// With its replica.
+    Silent,
+}
+
+impl RootEnd {
+    fn describe(self) -> String {
+        match self {
+            Self::Exited(how) => how,
+            Self::NeverStarted => NEVER_STARTED.into(),
+            Self::Gone => "it was gone when the service started".into(),
+            Self::Silent => "it and its replica fell silent".into(),
+        }
     }
 }
 
@@ -137,11 +161,12 @@ fn verdict(row: &Row, stop: &Stop, resumes_max: u32) -> Verdict {
     let status = stop.ending.as_ref().map(|ending| ending.outcome.status);
     match (&stop.ending, stop.cause) {
         // A root of an earlier release gives no cause when its machine shuts down.
-        (Some(Ending { outcome, owes_finally, .. }), None)
+        (Some(Ending { outcome, owes_finally, refusal, .. }), None)
             if status != Some(Status::Cancelled) || row.run.cancelling || stop.is_cancelled_by_hand =>
         {
             let owes_finally = *owes_finally || stop.has_left_earlier_root && outcome.status != Status::Succeeded;
-            let verdict = if owes_finally && outcome.message != TAKEN_OVER { Verdict::WindUp } else { Verdict::End };
+            let verdict =
+                if owes_finally && *refusal != Some(Refusal::TakenOver) { Verdict::WindUp } else { Verdict::End };
             // `invalid` would say that nothing ran, to someone who never asked for this root.
             let is_unasked = outcome.status == Status::Invalid && owes_finally;
             verdict(if is_unasked { Status::Failed } else { outcome.status }, shortened(outcome.message.clone()))
@@ -184,6 +209,7 @@ impl Supervisor {
             // Its `stdout` needs no mending, and the store may be away.
             adoption = None;
             if self.has_left_while_waiting(is_adopted).await {
+                self.has_met_heir = true;
                 return self.finish(Status::Failed, TAKEN_OVER.into(), None).await;
             }
         }
@@ -200,7 +226,7 @@ impl Supervisor {
         loop {
             self.refresh().await;
             let how = match std::mem::take(&mut is_adopted).then(|| adoption.take()) {
-                _ if std::mem::take(&mut is_bereft) => Ok(WAS_SILENT.into()),
+                _ if std::mem::take(&mut is_bereft) => Ok(RootEnd::Silent),
                 Some(adoption) => self.adopt(adoption).await,
                 // The database is older than the run's folder, as after it was restored.
                 None if self.is_first && self.folder.path.exists() => self.adopt(None).await,
@@ -315,7 +341,7 @@ impl Supervisor {
         }
     }
 
-    async fn examine(&mut self, how: Result<String>) -> Stop {
+    async fn examine(&mut self, how: Result<RootEnd>) -> Stop {
         self.send_reports().await;
         let folder = self.folder.clone();
         let was_started = blocking(move || Ok(folder.has_had_root())).await.unwrap_or(true);
@@ -324,7 +350,7 @@ impl Supervisor {
             (Some(ending), _) => ending.cause,
             (None, Err(Error::FullDisk(_))) => Some(Cause::FullDisk),
             (None, Err(Error::Unavailable(_))) => Some(Cause::Outage),
-            (None, Ok(how)) if how == WAS_SILENT => self.queue.room.is_full().await.then_some(Cause::FullDisk),
+            (None, Ok(RootEnd::Silent)) => self.queue.room.is_full().await.then_some(Cause::FullDisk),
             // A root can't save that the disk is full for as long as it is.
             (None, _) => self.queue.room.is_full_now().await.then_some(Cause::FullDisk),
         };
@@ -333,12 +359,13 @@ impl Supervisor {
         let cause = if is_hosts_fault { Some(Cause::Stopped) } else { cause };
         if let Some(ending) = &ending {
             self.seen_ending = Some(ending.time);
+            self.has_met_heir |= matches!(ending.refusal, Some(Refusal::TakenOver | Refusal::Replaced));
             self.queue.metrics.add_used_seconds(ending.added_engine_seconds);
             if ending.is_left_to_its_release {
                 self.give_back_to_its_release().await;
             }
         }
-        let is_untried = !was_started && ending.is_none() && how.as_ref().is_ok_and(|how| how == WAS_GONE)
+        let is_untried = !was_started && ending.is_none() && matches!(how, Ok(RootEnd::Gone))
             || matches!(how, Err(Error::Unavailable(_)));
         let state = self.folder.local_state.clone();
         let is_cancelled_by_hand =
@@ -346,7 +373,7 @@ impl Supervisor {
                 && self.row.term_in_store().is_none()
                 && blocking(move || Ok(is_last_root_by_hand(&state))).await.unwrap_or(false);
         let (how, has_left_earlier_root) =
-            (how.unwrap_or_else(|error| error.to_string()), self.has_root_to_replace().await);
+            (how.map_or_else(|error| error.to_string(), RootEnd::describe), self.has_root_to_replace().await);
         Stop { how, ending, cause, is_untried, is_cancelled_by_hand, has_left_earlier_root }
     }
 
@@ -362,20 +389,20 @@ impl Supervisor {
         persist(find).await
     }
 
-    async fn adopt(&mut self, adoption: Option<Adoption>) -> Result<String> {
+    async fn adopt(&mut self, adoption: Option<Adoption>) -> Result<RootEnd> {
         self.is_first = false;
         if let Some(root) = self.find_root().await {
             drop(adoption);
-            return Ok(self.watch(root, false).await);
+            return Ok(RootEnd::Exited(self.watch(root, false).await));
         }
         if self.new_ending().await.is_none() {
             let (folder, state) = (self.folder.clone(), self.row.run.state.clone());
             blocking(move || folder.mend_stdout(state.as_ref())).await?;
         }
-        Ok(WAS_GONE.into())
+        Ok(RootEnd::Gone)
     }
 
-    async fn start(&mut self) -> Result<String> {
+    async fn start(&mut self) -> Result<RootEnd> {
         self.leave_host();
         if self.is_first && !self.queue.is_shared() && self.queue.may_be_in_store(&self.row) {
             self.has_root_elsewhere = self.holds_run().await;
@@ -385,7 +412,7 @@ impl Supervisor {
         self.forget_spent_again().await;
         self.take_turn_in_group().await;
         if self.row.run.cancelling {
-            return Ok(NEVER_STARTED.into());
+            return Ok(RootEnd::NeverStarted);
         }
         let mode = match std::mem::take(&mut self.is_first) {
             true => StartMode::Begin,
@@ -401,13 +428,13 @@ impl Supervisor {
     }
 
     /// Says how it ended. After an error, it was never started.
-    async fn run_root(&mut self, mode: StartMode) -> Result<String> {
+    async fn run_root(&mut self, mode: StartMode) -> Result<RootEnd> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
         let (queue, may_have_begun) = (self.queue.clone(), self.row.may_have_begun);
         let mut resumption = None;
         if queue.engines.roots.is_none() && matches!(mode, StartMode::Resume) {
             let Some(turn) = self.unless_cancelled(Resumption::await_turn()).await else {
-                return Ok(NEVER_STARTED.into());
+                return Ok(RootEnd::NeverStarted);
             };
             resumption = Some(turn);
         }
@@ -433,7 +460,7 @@ impl Supervisor {
         resumption.into_iter().for_each(|it| it.end_once_begun(self.folder.clone()));
         // The run's folder exists now, for those who follow its files.
         queue.changes.raise(&self.row.run.id);
-        Ok(self.watch(root, is_ending).await)
+        Ok(RootEnd::Exited(self.watch(root, is_ending).await))
     }
 
     /// The names for `--again` are given to only one root, so they are forgotten before it can start.
@@ -579,7 +606,7 @@ impl Supervisor {
             Status::Succeeded => (status, message),
             _ if has_left(&self.row).await => (Status::Failed, TAKEN_OVER.into()),
             // The database has forgotten a later term, in which the run may have gone on.
-            _ if self.was_replaced_by_replica(&message).await => return drop(self.change(rows::abandon).await),
+            _ if self.was_replaced_by_replica().await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
         };
         self.save_for_reuse(status == Status::Succeeded).await;
@@ -608,9 +635,8 @@ impl Supervisor {
             .observe(run.finished_at.zip(run.started_at).map_or(0.0, |(end, start)| end - start));
     }
 
-    async fn was_replaced_by_replica(&self, message: &str) -> bool {
-        let was_replaced = message.contains(TAKEN_OVER) || message.contains(offshoot_engine::REPLACED);
-        let Some(term) = self.row.term_in_store().filter(|_| was_replaced && self.queue.is_shared()) else {
+    async fn was_replaced_by_replica(&self) -> bool {
+        let Some(term) = self.row.term_in_store().filter(|_| self.has_met_heir && self.queue.is_shared()) else {
             return false;
         };
         matches!(heir_of(&term).await, Some(Heir::Term(_)))

@@ -1,6 +1,6 @@
 //! A replica's side of [a root that runs on a host](crate::root::hosted).
 
-use super::{NEVER_STARTED, Supervisor};
+use super::{RootEnd, Supervisor};
 use crate::queue::replicas::SILENCE_MAX;
 use crate::queue::rows;
 use crate::root::hosted::{Job, News, Order};
@@ -13,12 +13,12 @@ use tokio::time::timeout;
 impl Supervisor {
     /// Says how the root ended. It never returns if the host is lost: only a new term can be sure that no root of this
     /// one starts later.
-    pub(super) async fn run_on_host(&mut self, client: &RootClient, mode: StartMode) -> Result<String> {
+    pub(super) async fn run_on_host(&mut self, client: &RootClient, mode: StartMode) -> Result<RootEnd> {
         let (queue, release) = (self.queue.clone(), self.row.release.clone());
         self.traces_on_host = Some(Traces::default());
         let find = client.find_host(&release, queue.options.teams.isolation.isolate);
         let found = if let StartMode::WindUp(_) = mode { Some(find.await) } else { self.unless_cancelled(find).await };
-        let Some((host, mut tether)) = found else { return Ok(NEVER_STARTED.into()) };
+        let Some((host, mut tether)) = found else { return Ok(RootEnd::NeverStarted) };
         // It is read only now, since thousands of runs may wait for places.
         let assignment = self.assignment(mode).await?;
         self.spend_again().await;
@@ -40,7 +40,7 @@ impl Supervisor {
                     log!("host {host:?} can't start the root of run {id}: {why}");
                 }
                 self.traces_on_host = Some(traces);
-                how
+                how.map(RootEnd::Exited)
             }
             Err(error) => {
                 log!("lost touch with host {host:?}, which has the root of run {id}: {error}");
