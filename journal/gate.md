@@ -13,7 +13,7 @@ All figures are from 32 cores that eight other work trees were using, at a load 
 | The tests' build | 41 |
 | The release build, which is new here | 27, but five minutes from end to end |
 | Clippy, Windows and `cargo install` at level 0 | 13, 8 and 7 |
-| All tests, cases and campaigns | 116, in 182 minutes of summed time. `cargo test` counts as one job |
+| All tests, cases and campaigns | 122, in 171 minutes of summed time. `cargo test` counts as one job |
 
 So the floor is 3 minutes of compiling and 4 of testing, once the releases are kept. The rest was waiting in stages.
 
@@ -30,7 +30,21 @@ So the floor is 3 minutes of compiling and 4 of testing, once the releases are k
 - **No debug data.** The tests' build takes 1.9 GB without incremental files. With them, an edit in `core` reached a story in 32 s,
   at a load of 67.
 
-RUNS
+## Two whole runs
+
+| | Compile | Test | Quiet | Failed jobs |
+|---|---|---|---|---|
+| Already built, with 16 threads for `cargo test` | 15 s | 916 s | 136 s | 1 of 693, from the gate's own fault (below) |
+| A fresh clone, with 24 threads and more loops split | 434 s | 720 s | 116 s | 4 of 713, none from load |
+
+In the second run the gate's own jobs had a third of the machine's CPU time. Neither is a time for a quiet machine: from the CPU
+times, 12 to 13 minutes are expected there, and 3 to 4 more with no releases kept.
+
+`cargo test` ended last in both, by 6 and 3 minutes. Its `runs` went from 371 s to 249, `trees` from 61 to 7, and `digests` from 40
+to 14, under unequal loads. In the quiet phase one test, of `faults::system_calls`, takes all of the time. These are what to shorten next.
+
+Of the four failures, three were tests that a new rule had outdated. The fourth showed that input which is set aside
+[took the disk's reserve](bugs/same-path-wait-fills-disk.md).
 
 ## What failed, and wrong guesses
 
@@ -52,5 +66,6 @@ RUNS
 - **Calling a run hung only when nothing moves.** It isn't as strict as a total time, even with caps on CPU time and restarts: a run
   that crawls on timeouts moves bytes, and uses neither. [forks-stall-command-output](bugs/forks-stall-command-output.md) was such a
   crawl, and only the total time showed it. The limits are unchanged.
-- **sccache.** It would save at most the dependencies, which are 15 of the 41 CPU-minutes of the tests' build, and a new machine has no cache.
+- **sccache.** It could save the dependencies, which are 15 of the 41 CPU-minutes of the tests' build. That is half a minute of
+  the machine, and a new one has no cache.
 - **`rayon` for seed loops.** Its threads would give a panic's message to whichever test had first used them.
