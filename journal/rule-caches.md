@@ -84,3 +84,16 @@ Measured on ext4, in a debug build on a busy machine of 32 cores, three times ea
 
 So a command starts about half a second later for each 60,000 files or each gigabyte, and with small files its result comes no later. The folder is removed after
 the result is given. A disk that shares blocks wasn't measured.
+
+## Tried independently
+
+On real processes on a busy machine, beside 0.4.0.
+
+- **Strays.** 16 forms of command (`steps`, services, pipes, checkpoints, reports and more) got their folders back, each plainly, in an image, in a sandbox and in both.
+- **`--reuse`** after 24 failed runs of 12 items, with engines, pools, nested hand-offs, hosts and commands that ignore SIGTERM, ran no passed item again.
+- **Private LFS files of a public repository** went to a run with no token in 0.4.0, and now don't. A refused token hung: [fixed](bugs/lfs-refusal-asked-for-ever.md).
+- **Named pools** on hosts of two kinds each kept to one kind. A treatment that was given two pinned both: [fixed](bugs/helper-pins-other-pool.md).
+- **A short disk.** 100 MiB of `files` came right with 3,000, 2,200 and 150 MiB free, and for eight commands at once. A command that then took 2,850 of the 3,000 MiB
+  ended as `over_limit`, where 0.4.0 passed: the store can't give up a tree while its copy is in use. The manual now says so.
+- The old scripts for an empty folder and for ties fail on 0.4.0 and pass now. Another host's copies of a dropped entry go at its next use, and stayed in 0.4.0.
+- `examples/packages.flow` hit 3 of 3 in fresh clones, and the manual's `cargo` build compiled nothing the second time.

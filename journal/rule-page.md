@@ -38,3 +38,11 @@ second once, so an ending also has `added_engine_seconds`. My first try put that
 
 A new root and `status` each read the events once more. That wasn't timed. The time that a dead root's engines live on, until
 their leases end, isn't counted: nobody is there to record it.
+
+## Tried independently
+
+A run had two roots killed and an approval between them, with its state on disk, in a bucket, and with two replicas, where the first kill took the replica too. `status --json`
+and the API agreed at every look, and the replicas' `/metrics` summed to their figure (36.1 + 59.2 of 95.3 s). The orchestrator counted 115 s. The difference arose at the kills,
+and is about the 4 s lease of each of the dead roots' five engines.
+
+In Chromium, six ways of filling in "New run" each ran with what was shown, an abandoned comment went nowhere, and a thawed command was timed from its first start.

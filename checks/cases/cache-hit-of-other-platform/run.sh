@@ -22,6 +22,9 @@ treatment main() {
 END
 engines=$(try pools.flow --events events > /dev/null && jq 'select(.event == "engine_started").engine' events | sort -u | wc -l)
 [ "$engines" = 2 ] || { cat said; echo "expected one engine for each named pool, and the other's on any host; got '$engines'"; exit 1; }
+sed 's/| sh("cat") on apart/| pass(apart)/' pools.flow > helper.flow
+engines=$(try helper.flow --events helped > /dev/null && jq 'select(.event == "engine_started").engine' helped | sort -u | wc -l)
+[ "$engines" = 2 ] || { cat said; echo "expected the same when one treatment is given both pools; got '$engines'"; exit 1; }
 end $AGENT; until_ '! hosts | grep \"new\"'
 got="$got $(try bare.flow)"
 echo "expected the root's kind unless another is named, and then a hit: 'new old new'; got '$got'"

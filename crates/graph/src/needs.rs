@@ -98,12 +98,12 @@ fn first_given(value: &Value) -> Option<Value> {
 }
 
 impl NeedsExpr {
-    /// Has it ask for this system and processor, where it gives none.
-    pub fn default_to(&mut self, platform: &Platform) {
+    /// Has it ask for this system and processor, where it gives none and `condition` holds.
+    pub fn default_to(&mut self, platform: &Platform, condition: &Expr) {
         for (need, default) in [(&mut self.os, &platform.os), (&mut self.arch, &platform.arch)] {
-            *need = Some(Expr::List(
-                need.take().into_iter().chain([Expr::Const(Value::string(default.clone()))]).collect(),
-            ));
+            let (default, nothing) = (Expr::Const(Value::string(default.clone())), Expr::List(Vec::new()));
+            let default = Expr::If(condition.clone().into(), default.into(), nothing.into());
+            *need = Some(Expr::List(need.take().into_iter().chain([default]).collect()));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Has cached hand-offs ask for a system and a processor. The key has both, and is needed before there is an engine.
 
-use crate::{Expr, GraphId, Node, Op, Place, Platform, Program, Value};
+use crate::{BinaryOp, Expr, GraphId, Node, Op, Place, Platform, Program, Value};
 use std::collections::BTreeSet;
 
 /// The declarations of pools that a variable may name.
@@ -11,6 +11,12 @@ fn names_in(expr: &Expr, variables: &[Names]) -> Names {
         Expr::Var(number) => variables.get(number as usize).cloned().unwrap_or_default(),
         _ => Names::new(),
     }
+}
+
+/// `None` if there are no `names`.
+fn is_one_of(name: &Expr, names: Names) -> Option<Expr> {
+    let is = |it| Expr::Binary(BinaryOp::Equal, name.clone().into(), Expr::Const(Value::Int(it)).into());
+    names.into_iter().map(is).reduce(|one, other| Expr::Binary(BinaryOp::Or, one.into(), other.into()))
 }
 
 fn bodies(op: &Op) -> Vec<GraphId> {
@@ -34,9 +40,18 @@ impl Program {
         let nodes = self.graphs.iter().enumerate().flat_map(|(id, graph)| graph.nodes.iter().map(move |it| (id, it)));
         let pinned = Names::from_iter(nodes.filter(|(_, it)| is_cached(it)).flat_map(|(id, it)| pools(id, it)));
         for (id, graph) in self.graphs.iter_mut().enumerate() {
-            for node in graph.nodes.iter_mut().filter(|it| is_cached(it) || !pools(id, it).is_disjoint(&pinned)) {
+            for node in &mut graph.nodes {
+                let condition = match &node.op {
+                    _ if is_cached(node) => Some(Expr::Const(Value::Bool(true))),
+                    // A treatment may be given one pool that is pinned, and another that isn't.
+                    Op::Scope { place: Place::Pool { named: Some(name), .. }, .. } => {
+                        is_one_of(name, &pools(id, node) & &pinned)
+                    }
+                    _ => None,
+                };
+                let Some(condition) = condition else { continue };
                 if let Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. } = &mut node.op {
-                    needs.default_to(platform);
+                    needs.default_to(platform, &condition);
                 }
             }
         }

@@ -62,7 +62,9 @@ fn answer(folder: &Path, id: &str, login: &str, mut socket: TcpStream) -> std::i
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     let (status, rest): (_, Vec<u8>) = if path == "/object" {
         ("200 OK", b"content-length: 6\r\n\r\nlarge\n".into())
-    } else if header("authorization") != format!("Basic {login}") {
+    } else if header("authorization") != format!("Basic {login}")
+        || path.ends_with("/objects/batch") && folder.join("lfs-has-other-logins").exists()
+    {
         ("401 Unauthorized", b"www-authenticate: Basic realm=\"git\"\r\n\r\n".into())
     } else if path.ends_with("/objects/batch") && folder.join("lfs-refuses").exists() {
         ("403 Forbidden", b"\r\n".into())

@@ -140,7 +140,12 @@ fn a_mirror_serves_only_a_login_that_the_servers_accept() {
     }
     served.write("lfs-refuses", "");
     read("token=file:right --cache-scope main").ends("failed").assert_says("can't read");
-    with_git(served.root(), "rm lfs-refuses");
+    with_git(served.root(), "mv lfs-refuses lfs-has-other-logins");
+    for scope in ["main", "new"] {
+        let ended = read(&format!("token=file:right --cache-scope {scope}")).ends("failed");
+        ended.assert_says("its LFS server refuses the `token`");
+    }
+    with_git(served.root(), "rm lfs-has-other-logins");
     assert_eq!(read("token=file:right --cache-scope main").succeeds().text(), "library\nlarge\n");
 }
 

@@ -3,7 +3,7 @@
 //! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
 //! It saves only bytes: it serves nothing until the servers have accepted this run's own login.
 
-use super::remote::{Remote, is_commit_id, with_retries};
+use super::remote::{REFUSAL_VARIABLE, Remote, is_commit_id, with_retries};
 use super::{fetch, lfs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
@@ -117,19 +117,24 @@ impl Mirror<'_> {
     fn check_out(&self, id: &str, tree: &Path) -> Result<Commit> {
         let commit = &fetch::commit(self, id)?;
         let (index, lfs) = (self.scratch.join("index"), lfs::prepare(self, commit)?);
-        _ = fs::remove_file(&index);
+        let refusal = self.scratch.join("refusal");
+        [&index, &refusal].into_iter().for_each(|file| _ = fs::remove_file(file));
         remove_tree(tree).and_then(|()| fs::create_dir(tree)).cant("make", tree)?;
         let mut git = self.remote.git(self.folder);
-        git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", index).current_dir(tree);
+        git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", index).env(REFUSAL_VARIABLE, &refusal).current_dir(tree);
         git.args(lfs.settings.iter().flat_map(|setting| ["-c", setting]));
-        self.remote.run(git.args([
+        let read = self.remote.run(git.args([
             "read-tree",
             "-u",
             "--reset",
             "--no-recurse-submodules",
             "--no-sparse-checkout",
             commit,
-        ]))?;
+        ]));
+        if read.is_err() && refusal.exists() {
+            return self.remote.refuse("its LFS server refuses the `token`");
+        }
+        read?;
         if lfs.withheld.is_some_and(|file| !file.exists()) {
             return self.remote.refuse("its LFS server wasn't asked for a file of the mirror");
         }

@@ -31,8 +31,13 @@ const SETTINGS: [&str; 10] = [
     "http.lowSpeedTime=120",
     "i18n.logOutputEncoding=UTF-8",
 ];
-const LOGIN_HELPER: &str =
-    r#"!f() { printf 'username=%s\npassword=%s\n' "$OFFSHOOT_GIT_USER" "$OFFSHOOT_GIT_PASSWORD"; }; f"#;
+/// It names a file that is made once a server has refused the login. `git-lfs` would otherwise offer that again for ever.
+pub const REFUSAL_VARIABLE: &str = "OFFSHOOT_GIT_REFUSAL";
+const LOGIN_HELPER: &str = concat!(
+    r#"!f() { if [ "$1" = erase ]; then [ -z "$OFFSHOOT_GIT_REFUSAL" ] || : > "$OFFSHOOT_GIT_REFUSAL"; "#,
+    r#"elif [ -e "$OFFSHOOT_GIT_REFUSAL" ]; then echo quit=1; "#,
+    r#"else printf 'username=%s\npassword=%s\n' "$OFFSHOOT_GIT_USER" "$OFFSHOOT_GIT_PASSWORD"; fi; }; f"#,
+);
 /// The large hosts take a token with any name.
 const TOKEN_USER: &str = "x-access-token";
 const SILENCE_MAX: Duration = Duration::from_secs(120);
