@@ -43,7 +43,7 @@ times, 12 to 13 minutes are expected there, and 3 to 4 more with no releases kep
 `cargo test` ended last in both, by 6 and 3 minutes. Its `runs` went from 371 s to 249, `trees` from 61 to 7, and `digests` from 40
 to 14, under unequal loads. In the quiet phase one test, of `faults::system_calls`, takes all of the time. These are what to shorten next.
 
-Of the four failures, three were tests that a new rule had outdated. The fourth showed that input which is set aside
+All four failures came from new rules. One showed that input which is set aside
 [took the disk's reserve](bugs/same-path-wait-fills-disk.md).
 
 ## What failed, and wrong guesses
