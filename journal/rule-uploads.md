@@ -39,3 +39,14 @@ about 520.
 An absolute path, or one with `..`, that ends in the working directory now keeps its place, where it arrived under its last name. A link to one of the service's
 own files fails. An archive with extended attributes, as macOS packs by default, is refused. Each path of a served run takes one more `readlink` for each of
 its names, which wasn't measured.
+
+## Tried independently
+
+About 45 pairs of `run` and `submit`, with links in, between and out of trees from outside the working directory. No name meant another file. But the
+refusal's advice, to give the link too, didn't work for two kinds:
+
+- A link that ends in the working directory, and starts or passes outside it. When it is given, it is now written as the direct way there, and the archive
+  says so, since its `..` may then leave a tree from outside.
+- A link in a tree that arrived under its last name. Given by its own path, it arrived beside that tree. It now takes its place in it.
+
+A given link to a folder outside is a folder at the service. So a glob enters it there without `links_to`, where `run` fails.

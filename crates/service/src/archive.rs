@@ -27,10 +27,11 @@ const SYNCS_MAX: usize = 256;
 pub(crate) const OUTPUT_COMMENT: &[u8] = b"offshoot: output";
 pub(crate) const SPARING_COMMENT: &[u8] = b"offshoot: append";
 /// Those that say what an upload's entry was for its submitter.
-const REMARKS: [(Remark, &[u8]); 3] = [
+const REMARKS: [(Remark, &[u8]); 4] = [
     (Remark::Dangling, b"offshoot: dangling"),
     (Remark::LinkToFile, b"offshoot: link to a file"),
     (Remark::Graft, b"offshoot: graft"),
+    (Remark::Shortcut, b"offshoot: shortcut"),
 ];
 /// The pax attributes that are applied, and then those that mean nothing in a run's folder.
 const KNOWN_ATTRIBUTES: [&str; 17] = [
@@ -69,6 +70,8 @@ pub struct Packing {
     pub(crate) ways: BTreeMap<PathBuf, PathBuf>,
     /// The real paths of the [grafts](crate::given), by their names.
     pub(crate) grafts: BTreeMap<PathBuf, PathBuf>,
+    /// The given links that reach the working directory from or through another folder, with the names that they lead to.
+    pub(crate) shortcuts: BTreeMap<PathBuf, PathBuf>,
     /// The name and the real path of each thing that was given.
     pub(crate) given: Vec<(PathBuf, PathBuf)>,
     /// They come in place of `files`.
@@ -180,6 +183,7 @@ impl Packing {
             return self.grafts.contains_key(name).then_some(Remark::Graft);
         }
         match source.metadata() {
+            Ok(_) if self.shortcuts.contains_key(name) => Some(Remark::Shortcut),
             Ok(found) => (!found.is_dir()).then_some(Remark::LinkToFile),
             Err(error) => offshoot_filetree::leads_nowhere(&error).then_some(Remark::Dangling),
         }

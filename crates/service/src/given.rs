@@ -14,6 +14,8 @@ struct Reached {
     real: PathBuf,
     /// In the upload, if it has one yet.
     name: Option<PathBuf>,
+    /// Whether it has been outside the working directory.
+    has_left: bool,
 }
 
 impl Packing {
@@ -24,11 +26,13 @@ impl Packing {
             return Ok(packing);
         }
         let here = packing.here.insert(Path::new(".").canonicalize()?).clone();
-        for path in paths {
+        // A link comes after the tree that holds it.
+        let mut paths = Vec::from_iter(paths.iter().map(|path| PathBuf::from_iter(path.components())));
+        paths.sort_by_cached_key(|path| (path.is_symlink(), path.components().count()));
+        for path in &paths {
             // This also rules out a circle of links.
             path.canonicalize().map_err(about(path))?;
-            let start = Reached { real: here.clone(), name: Some(PathBuf::new()) };
-            let Reached { real, name } = packing.follow(&here, start, path).map_err(about(path))?;
+            let Reached { real, name, .. } = packing.follow_given(&here, path).map_err(about(path))?;
             let name = name.unwrap_or_else(|| {
                 let name = PathBuf::from(path.file_name().or(real.file_name()).unwrap_or_default());
                 packing.grafts.insert(name.clone(), real.clone());
@@ -45,6 +49,18 @@ impl Packing {
         packing.check_grafts_mislead_no_link(&here).map(|()| packing)
     }
 
+    /// A link in a graft has its place there, however the path to it is spelt.
+    fn follow_given(&mut self, here: &Path, path: &Path) -> io::Result<Reached> {
+        let start = Reached { real: here.into(), name: Some(PathBuf::new()), has_left: false };
+        let (true, Some(folder), Some(link)) = (path.is_symlink(), path.parent(), path.file_name()) else {
+            return self.follow(here, start, path);
+        };
+        let mut at = self.follow(here, start, folder)?;
+        let in_graft = |(name, tree): (&PathBuf, _)| Some(name.join(at.real.strip_prefix(tree).ok()?));
+        at.name = at.name.take().or_else(|| self.grafts.iter().find_map(in_graft));
+        self.follow(here, at, link.as_ref())
+    }
+
     /// Notes the folders and the links on the way.
     fn follow(&mut self, here: &Path, mut at: Reached, path: &Path) -> io::Result<Reached> {
         for part in path.components() {
@@ -56,15 +72,19 @@ impl Packing {
                 _ => next.canonicalize()?,
             };
             let inside = real.strip_prefix(here).ok().map(Path::to_owned);
-            match name.clone().filter(|_| next.is_symlink()) {
-                Some(link) if inside.is_some() => {
-                    self.ways.insert(link, next.clone());
-                    self.follow(here, at, &next.read_link()?)?;
+            match (name.clone().filter(|_| next.is_symlink()), &inside) {
+                (Some(link), Some(place)) => {
+                    self.ways.insert(link.clone(), next.clone());
+                    let (target, is_in_graft) = (next.read_link()?, !at.real.starts_with(here));
+                    let end = self.follow(here, Reached { has_left: false, ..at.clone() }, &target)?;
+                    if is_in_graft || end.has_left && target.is_relative() {
+                        self.shortcuts.insert(link, place.clone());
+                    }
                 }
-                Some(link) => _ = self.grafts.insert(link, real.clone()),
-                None => {}
+                (Some(link), None) => _ = self.grafts.insert(link, real.clone()),
+                (None, _) => {}
             }
-            at = Reached { real, name: inside.or(name) };
+            at = Reached { real, has_left: at.has_left || inside.is_none(), name: inside.or(name) };
             self.ways.extend(at.name.clone().map(|name| (name, at.real.clone())));
         }
         Ok(at)
@@ -86,6 +106,9 @@ impl Packing {
 
     /// An absolute target becomes relative if it is in the working directory, or in a graft.
     pub(crate) fn target_of(&self, link: &Path, source: &Path) -> io::Result<PathBuf> {
+        if let Some(place) = self.shortcuts.get(link) {
+            return Ok(offshoot_filetree::way_between(link, place));
+        }
         let target = source.read_link()?;
         let Some(here) = self.here.as_ref().filter(|_| target.is_absolute()) else { return Ok(target) };
         let top = PathBuf::new();

@@ -29,10 +29,13 @@ pub enum Remark {
     LinkToFile,
     /// A tree from outside the working directory, so that its `..` was another folder.
     Graft,
+    /// A link whose target was written for the upload, so that each `..` in it means a folder of that.
+    Shortcut,
 }
 
 /// How each starts in the list. No name starts with `/`.
-const MARKS: [(Remark, &[u8]); 3] = [(Remark::LinkToFile, b"/f"), (Remark::Graft, b"/g"), (Remark::Dangling, b"")];
+const MARKS: [(Remark, &[u8]); 4] =
+    [(Remark::LinkToFile, b"/f"), (Remark::Graft, b"/g"), (Remark::Shortcut, b"/s"), (Remark::Dangling, b"")];
 
 pub struct Enclosure {
     /// Canonical.
@@ -102,8 +105,8 @@ impl Enclosure {
 
     fn objection(&self, link: &Path, fault: &str) -> String {
         format!(
-            "the uploaded link `{0}` {fault}. Send what it leads to with `--upload {0}`, or name a file of the service's \
-             by its own path",
+            "the uploaded link `{}` {fault}. Give that link to `--upload` too, or name a file of the service's by its \
+             own path",
             link.strip_prefix(&self.folder).unwrap_or(link).display()
         )
     }
@@ -113,9 +116,10 @@ impl Resolver<'_> {
     /// `link` is the uploaded one whose target `path` is.
     fn follow(&mut self, path: &Path, link: Option<&Path>) -> Result<(), String> {
         let enclosure = self.enclosure;
+        let is_shortcut = link.is_some_and(|link| enclosure.remark_on(link) == Some(Remark::Shortcut));
         for part in path.components() {
             match part {
-                Component::ParentDir if enclosure.remark_on(&self.at) == Some(Remark::Graft) => {
+                Component::ParentDir if !is_shortcut && enclosure.remark_on(&self.at) == Some(Remark::Graft) => {
                     let graft = self.at.strip_prefix(&enclosure.folder).unwrap_or(&self.at).display();
                     let fault = format!("leads out of `{graft}`, which was uploaded from another folder");
                     return Err(

@@ -134,6 +134,25 @@ fn a_tree_from_outside_is_closed_by_itself() {
 }
 
 #[test]
+fn a_link_that_was_refused_works_once_it_is_given_too() {
+    let scene = Scene::new(
+        r#"mkdir -p conf/in sub ../far/data ../far/other; echo own > conf/in/it; echo beside > conf/it; echo far > ../far/other/it
+        ln -s ../far/data data; ln -s ../../project/conf/in sub/around; ln -s "$PWD/conf/in" ../far/data/absolute
+        cd ../far/data; ln -s ../../project/conf/in back; ln -s back/it file; ln -s ../other side"#,
+    );
+    for link in ["data/back", "data/absolute", "sub/around"] {
+        let (path, above) = (format!("{link}/it"), format!("{link}/../it"));
+        scene.fails(READ, &path, &["conf", "data", "sub"], &format!("`{link}` leads out of"));
+        scene.gives(READ, &path, &["data", "sub", link], "own\n");
+        scene.gives(READ, &above, &["conf", link], "beside\n");
+    }
+    scene.gives(READ, "data/file", &["data/file"], "own\n");
+    scene.fails(READ, "data/../conf/it", &["conf", "data", "data/back"], "leads out of `data`");
+    scene.gives(READ, "data/back/it", &["../far/data/back", "../far/data"], "own\n");
+    scene.gives(READ, "data/side/it", &["../far/data/side/", "../far/data"], "far\n");
+}
+
+#[test]
 fn a_download_spares_a_source_that_was_uploaded_through_a_link() {
     let scene = Scene::new("echo source | tee take2 ../take2; ln -s take2 latest; ln -s take2 ../latest");
     let program = r#"treatment main() { read("latest") | sh("tr a-z A-Z") | write("take2") }"#;
