@@ -1,12 +1,14 @@
 """Relays to the store at $AWS_ENDPOINT_URL, and changes the word MARK to MURK in one body.
 
 That is the next request's while the file `spoil-request` exists, and the next answer's while `spoil-answer` does. The file is
-then removed, unless `always` exists.
+then removed, unless `always` exists. While `hold` exists, a range that starts after 6 MB waits.
 """
 
 import http.client
 import os
+import re
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 turn = threading.Lock()
@@ -24,6 +26,9 @@ def spoilt(body: bytes, flag: str) -> bytes:
 class Relay(BaseHTTPRequestHandler):
     def serve(self) -> None:
         body = spoilt(self.rfile.read(int(self.headers.get("Content-Length", 0))), "spoil-request")
+        start = re.match(r"bytes=(\d+)", self.headers.get("Range", ""))
+        while start and int(start[1]) > 6_000_000 and os.path.exists("hold"):
+            time.sleep(0.05)
         store = http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"))
         store.request(self.command, self.path, body, dict(self.headers))
         answer = store.getresponse()

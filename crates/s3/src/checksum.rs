@@ -1,13 +1,15 @@
 //! What a store says of an object's whole content, and the comparison of bytes with that.
 
-use aws_lc_rs::digest::{self, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
 use http::header::{CONTENT_LENGTH, ETAG};
+use md5::digest::common::hazmat::SerializableState;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
+use sha1::Sha1;
+use sha2::Sha256;
 
 /// Asks a store to give the checksum that it keeps.
 pub(crate) const CHECKSUM_MODE: (&str, &str) = ("x-amz-checksum-mode", "ENABLED");
@@ -46,9 +48,17 @@ pub struct Comparison {
     hasher: Hasher,
 }
 
+/// A comparison part of the way, which any machine can carry on.
+#[derive(Serialize, Deserialize)]
+pub struct SavedComparison {
+    wanted: Checksum,
+    hasher: Vec<u8>,
+}
+
 enum Hasher {
-    Crc(Box<crc_fast::Digest>),
-    Sha(Box<digest::Context>),
+    Crc(CrcAlgorithm, Box<crc_fast::Digest>),
+    Sha256(Sha256),
+    Sha1(Sha1),
     Md5(Md5),
 }
 
@@ -88,13 +98,13 @@ impl Checksum {
     }
 
     pub fn compare(self) -> Comparison {
-        let crc = |algorithm| Hasher::Crc(crc_fast::Digest::new(algorithm).into());
+        let crc = |algorithm| Hasher::Crc(algorithm, crc_fast::Digest::new(algorithm).into());
         let hasher = match self.algorithm {
             Algorithm::Crc64Nvme => crc(CrcAlgorithm::Crc64Nvme),
             Algorithm::Crc32c => crc(CrcAlgorithm::Crc32Iscsi),
             Algorithm::Crc32 => crc(CrcAlgorithm::Crc32IsoHdlc),
-            Algorithm::Sha256 => Hasher::Sha(digest::Context::new(&SHA256).into()),
-            Algorithm::Sha1 => Hasher::Sha(digest::Context::new(&SHA1_FOR_LEGACY_USE_ONLY).into()),
+            Algorithm::Sha256 => Hasher::Sha256(Sha256::new()),
+            Algorithm::Sha1 => Hasher::Sha1(Sha1::new()),
             Algorithm::Md5 | Algorithm::Md5OfMd5 => Hasher::Md5(Md5::new()),
         };
         Comparison { wanted: self, hasher }
@@ -104,19 +114,31 @@ impl Checksum {
 impl Comparison {
     pub fn add(&mut self, data: &[u8]) {
         match &mut self.hasher {
-            Hasher::Crc(hasher) => hasher.update(data),
-            Hasher::Sha(hasher) => hasher.update(data),
+            Hasher::Crc(_, hasher) => hasher.update(data),
+            Hasher::Sha256(hasher) => hasher.update(data),
+            Hasher::Sha1(hasher) => hasher.update(data),
             Hasher::Md5(hasher) => hasher.update(data),
         }
+    }
+
+    pub fn save(&self) -> SavedComparison {
+        let hasher = match &self.hasher {
+            Hasher::Crc(_, hasher) => hasher.get_state().to_le_bytes().to_vec(),
+            Hasher::Sha256(hasher) => hasher.serialize().to_vec(),
+            Hasher::Sha1(hasher) => hasher.serialize().to_vec(),
+            Hasher::Md5(hasher) => hasher.serialize().to_vec(),
+        };
+        SavedComparison { wanted: self.wanted.clone(), hasher }
     }
 
     /// The error says why the bytes can't be used.
     pub fn finish(self) -> Result<(), String> {
         let Checksum { algorithm, value: wanted } = self.wanted;
         let found = match self.hasher {
-            Hasher::Crc(hasher) if algorithm == Algorithm::Crc64Nvme => hasher.finalize().to_be_bytes().to_vec(),
-            Hasher::Crc(hasher) => (hasher.finalize() as u32).to_be_bytes().to_vec(),
-            Hasher::Sha(hasher) => hasher.finish().as_ref().to_vec(),
+            Hasher::Crc(_, hasher) if algorithm == Algorithm::Crc64Nvme => hasher.finalize().to_be_bytes().to_vec(),
+            Hasher::Crc(_, hasher) => (hasher.finalize() as u32).to_be_bytes().to_vec(),
+            Hasher::Sha256(hasher) => hasher.finalize().to_vec(),
+            Hasher::Sha1(hasher) => hasher.finalize().to_vec(),
             Hasher::Md5(hasher) if algorithm == Algorithm::Md5 => hasher.finalize().to_vec(),
             Hasher::Md5(hasher) => Md5::digest(hasher.finalize()).to_vec(),
         };
@@ -125,6 +147,26 @@ impl Comparison {
             Algorithm::Md5 | Algorithm::Md5OfMd5 => Err(etag_mismatch("what has arrived")),
             _ => Err("what has arrived is damaged: it doesn't have the store's checksum".into()),
         }
+    }
+}
+
+impl SavedComparison {
+    /// `None` if it isn't one that was saved.
+    pub fn restore(self) -> Option<Comparison> {
+        fn restored<H: SerializableState>(state: &[u8]) -> Option<H> {
+            H::deserialize(state.try_into().ok()?).ok()
+        }
+        let mut comparison = self.wanted.compare();
+        match &mut comparison.hasher {
+            Hasher::Crc(algorithm, hasher) => {
+                let state = u64::from_le_bytes(self.hasher.try_into().ok()?);
+                **hasher = crc_fast::Digest::new_with_init_state(*algorithm, state);
+            }
+            Hasher::Sha256(hasher) => *hasher = restored(&self.hasher)?,
+            Hasher::Sha1(hasher) => *hasher = restored(&self.hasher)?,
+            Hasher::Md5(hasher) => *hasher = restored(&self.hasher)?,
+        }
+        Some(comparison)
     }
 }
 
@@ -160,6 +202,11 @@ mod tests {
                 let mut comparison = stated(&[header]).unwrap().compare();
                 ["hello ", end].iter().for_each(|data| comparison.add(data.as_bytes()));
                 assert_eq!(comparison.finish().is_ok(), is_sound, "{header:?}");
+                let mut first = stated(&[header]).unwrap().compare();
+                first.add(b"hello ");
+                let mut carried_on = first.save().restore().unwrap();
+                carried_on.add(end.as_bytes());
+                assert_eq!(carried_on.finish().is_ok(), is_sound, "{header:?}");
             }
         }
     }

@@ -22,7 +22,7 @@ mod signer;
 mod upload;
 
 pub use bucket::Server;
-pub use checksum::{Checksum, Comparison};
+pub use checksum::{Checksum, Comparison, SavedComparison};
 pub use error::{Error, ErrorKind, Result, explain};
 pub use exchange::repeated_begins;
 pub use listing::Listed;

@@ -17,6 +17,12 @@ pub fn decode_state<'a, T: Deserialize<'a>>(state: Option<&'a [u8]>) -> Result<O
     state.map(|state| decode(state).map_err(|_| Fault::StaleState)).transpose()
 }
 
+/// The same, and the bytes that follow it.
+pub fn decode_state_and_rest<'a, T: Deserialize<'a>>(state: Option<&'a [u8]>) -> Result<(Option<T>, &'a [u8])> {
+    let Some(state) = state else { return Ok((None, &[])) };
+    postcard::take_from_bytes(state).map(|(first, rest)| (Some(first), rest)).map_err(|_| Fault::StaleState)
+}
+
 /// The same on every machine. A million keys collide once in thirty million runs.
 pub fn key_of(value: &impl Serialize) -> u64 {
     let short = postcard::to_slice(value, &mut [0; 256]).map(|encoded| blake3::hash(encoded));

@@ -1,7 +1,7 @@
 //! `_fetch`: turns locators into their bytes, in a stream of bytes or of files.
 
 use super::{Locator, Parser, Run, extra_argument, misplaced};
-use crate::encoding::{decode_state, encode};
+use crate::encoding::{decode_state_and_rest, encode};
 use crate::error::Result;
 use crate::remote::download::Download;
 use crate::remote::reach;
@@ -22,10 +22,20 @@ const PIECE_COST_BYTES: usize = 256;
 const ENTRIES_AHEAD: usize = 3 * REQUESTS_MAX;
 
 pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
-    let (queue, parser, has_ended) = decode_state(start.state)?.unwrap_or_default();
+    let (state, compared) = decode_state_and_rest(start.state)?;
+    let ((queue, parser, has_ended), compared) = (state.unwrap_or_default(), compared.to_vec());
     let (looks_ahead, buffer_bytes_max) = (extra_argument(start.args, 1) == Some(true), start.value_bytes_max);
     let is_remote = !start.args[0].as_bytes().is_empty();
-    Ok(Box::new(Fetch { store: store.clone(), is_remote, looks_ahead, buffer_bytes_max, queue, parser, has_ended }))
+    Ok(Box::new(Fetch {
+        store: store.clone(),
+        is_remote,
+        looks_ahead,
+        buffer_bytes_max,
+        queue,
+        parser,
+        has_ended,
+        compared,
+    }))
 }
 
 struct Fetch {
@@ -38,6 +48,8 @@ struct Fetch {
     queue: VecDeque<Entry>,
     parser: Parser,
     has_ended: bool,
+    /// The saved comparison of the first entry, until that is opened again.
+    compared: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +125,7 @@ impl Fetch {
         let (Locator::Object { range, .. } | Locator::File { range, .. }) = &mut locator else { return misplaced() };
         let data = match &mut opened {
             Opened::Object(download) => {
+                download.restore_comparison(range.start, &std::mem::take(&mut self.compared))?;
                 let data = download.read(range.start, room);
                 data.map_err(|fault| match fault {
                     // It is damaged, and the root would carry on after the damage.
@@ -167,6 +180,8 @@ impl Treatment for Fetch {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        Some(encode(&(&self.queue, &self.parser, self.has_ended)))
+        let first = self.queue.front().and_then(Entry::download);
+        let compared = first.map_or_else(|| self.compared.clone(), Download::save_comparison);
+        Some([encode(&(&self.queue, &self.parser, self.has_ended)), compared].concat())
     }
 }

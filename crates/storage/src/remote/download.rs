@@ -1,10 +1,11 @@
 //! `read` on object storage. Every request names the ETag that the first one saw.
 //!
-//! An object that is read from its start to its end is compared with the store's checksum before its last range is given.
+//! An object that is read from its start to its end is compared with the store's checksum before its last bytes are given.
+//! The running hash is in each checkpoint.
 
 use super::registrar::{Question, ask};
 use super::{reach, wait};
-use crate::encoding::{decode_state, encode, key_of};
+use crate::encoding::{decode_state, decode_state_and_rest, encode, key_of};
 use crate::error::{Result, fail};
 use crate::locators::{Locator, extra_argument};
 use crate::root::Root;
@@ -13,7 +14,7 @@ use crate::store::Store;
 use bytes::{Buf, Bytes};
 use offshoot_graph::ObjectUrl;
 use offshoot_graph::objects::ObjectRange;
-use offshoot_s3::{Checksum, Comparison, ErrorKind, Head, Metadata, Object, Task};
+use offshoot_s3::{Checksum, Comparison, ErrorKind, Head, Metadata, Object, SavedComparison, Task};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -124,9 +125,8 @@ impl Download {
     /// Waits for the next range, with which the object's metadata comes.
     pub fn fill(&mut self) -> Result<Metadata> {
         self.fetch_ahead(RANGES_AHEAD)?;
-        let (metadata, data) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
-        self.compare(&data)?;
-        self.held = data;
+        let metadata;
+        (metadata, self.held) = self.ahead.pop_front().map(wait).transpose()?.unwrap_or_default();
         Ok(metadata)
     }
 
@@ -142,6 +142,20 @@ impl Download {
             wait(ask(store, Question::FirstSeen { key: damage(&name), value: 0 }))?;
         }
         Err(Fault::Trouble(format!("can't read `{name}`: {why}. Start a new run")))
+    }
+
+    /// For a checkpoint. It is empty if nothing is being compared.
+    pub fn save_comparison(&self) -> Vec<u8> {
+        self.comparison.as_ref().map(|comparison| encode(&comparison.save())).unwrap_or_default()
+    }
+
+    /// Takes what was saved when the bytes before `offset` had been read.
+    pub fn restore_comparison(&mut self, offset: u64, saved: &[u8]) -> Result<()> {
+        if let Some(saved) = decode_state::<SavedComparison>(Some(saved).filter(|saved| !saved.is_empty()))? {
+            self.go_to(offset);
+            self.comparison = Some(saved.restore().ok_or(Fault::StaleState)?);
+        }
+        Ok(())
     }
 
     /// Ranges of one size that share a link all end together, so a long download begins with short ones.
@@ -167,6 +181,7 @@ impl Download {
         }
         // A slice would keep its whole range in memory for as long as it is queued.
         let data = Bytes::copy_from_slice(&self.held[..self.held.len().min(room).min(READ_BYTES_MAX)]);
+        self.compare(&data)?;
         self.held.advance(data.len());
         self.asked.start += data.len() as u64;
         Ok(data)
@@ -218,9 +233,10 @@ pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn
     let Some(head) = offshoot_s3::wait(object.head_or_reason())? else {
         return fail(format!("can't read `{object}`: there is no such object or bucket"));
     };
-    let download = Download::new(Some(store.clone()), object, head.etag, head.len, start.value_bytes_max);
+    let mut download = Download::new(Some(store.clone()), object, head.etag, head.len, start.value_bytes_max);
     wait(ask(store.clone(), Question::Reads(vec![(download.object.to_string(), download.identity())])))?;
-    let (identity, offset) = decode_state(start.state)?.unwrap_or((download.identity(), first_offset(start.args)));
+    let (state, compared) = decode_state_and_rest(start.state)?;
+    let (identity, offset) = state.unwrap_or((download.identity(), first_offset(start.args)));
     if identity != download.identity() {
         return changed(download.object);
     }
@@ -228,6 +244,7 @@ pub fn read(store: &Arc<Store>, url: &ObjectUrl, start: Start) -> Result<Box<dyn
         reach::trust(store, &download.object);
         return Ok(Box::new(Locating(Some(download.to_record()))));
     }
+    download.restore_comparison(offset, compared)?;
     Ok(Box::new(Reader { download, offset }))
 }
 
@@ -266,6 +283,6 @@ impl Treatment for Reader {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        Some(encode(&(self.download.identity(), self.offset)))
+        Some([encode(&(self.download.identity(), self.offset)), self.download.save_comparison()].concat())
     }
 }

@@ -409,6 +409,14 @@ impl Listing for ObjectListing {
         }
     }
 
+    fn save_comparison(&self) -> Vec<u8> {
+        self.current.as_ref().map(Download::save_comparison).unwrap_or_default()
+    }
+
+    fn restore_comparison(&mut self, offset: u64, saved: &[u8]) -> Result<()> {
+        self.current.as_mut().map_or(Ok(()), |download| download.restore_comparison(offset, saved))
+    }
+
     fn has_folder(&self, path: &[u8]) -> bool {
         is_folder(path)
     }

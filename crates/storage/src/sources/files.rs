@@ -2,7 +2,7 @@
 
 use super::identities::changed;
 use super::pattern::{is_optional, no_match};
-use crate::encoding::{decode_state, encode};
+use crate::encoding::{decode_state_and_rest, encode};
 use crate::error::{Result, fail};
 use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece};
@@ -25,6 +25,15 @@ pub trait Listing: Send {
 
     /// Some bytes of that file, from an offset below its length.
     fn read(&mut self, offset: u64, room: usize) -> Result<Bytes>;
+
+    /// How far that file has been compared with its checksum, for a checkpoint.
+    fn save_comparison(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn restore_comparison(&mut self, _offset: u64, _saved: &[u8]) -> Result<()> {
+        Ok(())
+    }
 
     /// As the program writes its path.
     fn has_folder(&self, _path: &[u8]) -> bool {
@@ -57,13 +66,15 @@ pub fn start<L: Listing + 'static>(
     start: &Start,
     list: impl FnOnce(&Position) -> Result<L>,
 ) -> Result<Box<dyn Treatment>> {
-    let position: Position = decode_state(start.state)?.unwrap_or_default();
+    let (position, compared) = decode_state_and_rest(start.state)?;
+    let position: Position = position.unwrap_or_default();
     let (mut listing, mut len) = (list(&position)?, 0);
-    if let Some((path, identity, _)) = &position.open {
+    if let Some((path, identity, offset)) = &position.open {
         match listing.next()? {
             Some(file) if file.header.path == path && file.identity == *identity => len = file.len,
             _ => return changed(String::from_utf8_lossy(path)),
         }
+        listing.restore_comparison(*offset, compared)?;
     }
     // Written for a shell, it would match nothing without a word.
     let is_for_shell = offshoot_filetree::refuse_braces(start.args[0].as_bytes()).is_err()
@@ -128,6 +139,6 @@ impl<L: Listing> Treatment for Files<L> {
     }
 
     fn save(&self) -> Option<Vec<u8>> {
-        Some(encode(&self.position))
+        Some([encode(&self.position), self.listing.save_comparison()].concat())
     }
 }
