@@ -29,7 +29,7 @@ A download in one request is compared in that same function, and fetched again. 
 range. A host's tree gets its chunks from several engines in any order, so each large object is read back once it is whole.
 
 A stream can't be held back until its end. It fails before its last range, and the root records that, since `resume` would otherwise carry on after
-the damage. The running hash isn't in checkpoints, so a stream that is damaged *and* then restarted from one is not compared.
+the damage. The running hash is in each checkpoint.
 
 An ETag counts as an MD5 where Amazon documents that. A store whose ETags only look so fails by name, and the message gives Amazon's own setting
 to turn the comparison off. The ETag of an upload of one part is the MD5 of its MD5, which covers the small objects that Offshoot writes. Trusting that
@@ -64,3 +64,24 @@ precedence that `aws-config` is built on, and reads the files itself. That adds 
 
 The clock and the probe of `stragglers.rs`, the copies beside users' objects, the parser of profiles, and the rule for when to sign a request again.
 That was 280 lines, and it added 1,100, half of them for checksums.
+
+## Tried independently
+
+On real processes, on a busy machine.
+
+- **No sound object was called damaged.** Objects of 1 KB to 11 MiB were put whole, uploaded in parts, copied, and written by a run, and then read
+  as streams and as `shared`. That was on MinIO plain, with `AES256`, with KMS, with either as the bucket's default and with compression, and on
+  SeaweedFS plain and with `AES256` both ways. Customer keys weren't tried, since Offshoot can't send one.
+- Hosts without keys got a 40 MiB object as `shared` and `files`. One damaged range was fetched again, lasting damage failed the run, and none was kept.
+- 24 roots were killed under `retain`. With six names in turn, 3 of 12 resumed runs were refused by name. The others succeeded, and no playlist lacked a segment.
+- Six ways to read an object only after it was replaced each named a sound copy. A run that only writes an object twice keeps none, and its first
+  acknowledged write stays. That loses only what the program asked to replace.
+
+Two things broke the rule, and were mended:
+
+- [`s3-resumed-stream-not-compared`](bugs/s3-resumed-stream-not-compared.md). The hash now follows the bytes that a step has given, and is saved after its
+  state, whose own encoding is unchanged. `aws-lc` can't save a hash, so the SHAs come from `sha1` and `sha2`.
+- A single `write` wasn't listed, nor were the folders above a tree. So on MinIO `write("s3://b/out/a__XLDIR__/x")` succeeded, and `out/**` missed it. Each
+  name from the bucket's top is now looked for in its folder's listing. That is one request for each name, or one listing of a folder with over 32.
+
+`chunks` and `mounted` fetch ranges, for which a store has no checksum, so they are outside the rule. A damaged range did reach a command through `mounted`.

@@ -13,4 +13,11 @@ save() {
 save control a__OTHER__ && "$OFFSHOOT" run -q p.flow from=s3://test/control to=back && diff -r control back || exit 2
 save tree a__XLDIR__; code=$?
 echo "expected exit 1, and the object's name; got exit $code: $(cat log)"
-[ $code = 1 ] && grep -q 'tree/a__XLDIR__/inner`, but leaves it out' log
+[ $code = 1 ] && grep -q 'tree/a__XLDIR__/inner`, but leaves it out' log || exit 1
+saves() { echo "treatment main() { \"1\" | bytes() | $1 }" > p.flow; "$OFFSHOOT" run -q p.flow 2> log; }
+for sink in 'write("s3://test/one/aEND")' 'write("s3://test/deep/aEND/x")' 'file("x") | write_files("s3://test/above/aEND/b")'; do
+    saves "${sink/END/__OTHER__}" || { cat log; exit 2; }
+    saves "${sink/END/__XLDIR__}"; code=$?
+    echo "expected exit 1 from $sink; got exit $code: $(cat log)"
+    [ $code = 1 ] && grep -q '__XLDIR__.*`, but leaves it out' log || exit 1
+done

@@ -1,5 +1,8 @@
 //! Before a run succeeds, lists each tree that it has written. A store may accept a key and leave it out of its listings,
 //! so that no glob finds it. A listing is the only proof, whatever the store is called.
+//!
+//! A glob may start above a tree, so each name on the way to it must be in its folder's listing too. So must those on the way
+//! to an object that is in no tree, and its own.
 
 use super::{Fact, wait};
 use crate::encoding::key_of;
@@ -9,7 +12,8 @@ use crate::journal::Entry;
 use crate::root::Root;
 use crate::store::OutputEvent;
 use crate::table::Table;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Listed, Object};
 use parking_lot::Mutex;
@@ -30,6 +34,8 @@ struct Call<'a> {
     seen: Mutex<Table>,
     /// Paths, by the URLs of their trees.
     waiting: BTreeMap<String, Vec<String>>,
+    /// By the URL of a folder: names in it, each with the URL of an object that it leads to.
+    ways: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 pub(super) fn note_tree(root: &Root, folder: &Object) -> Result<()> {
@@ -40,9 +46,10 @@ fn tree_key(folder: &str) -> u64 {
     key_of(&("tree of objects", folder))
 }
 
-/// Fails if an object of a tree exists, and isn't listed.
+/// Fails if an object exists, and isn't listed.
 pub fn check_listed(root: &Root) -> Result<()> {
-    let mut call = Call { root, seen: Table::new(&root.folder.path).into(), waiting: BTreeMap::new() };
+    let (waiting, ways) = Default::default();
+    let mut call = Call { root, seen: Table::new(&root.folder.path).into(), waiting, ways };
     let (done, mut count) = (root.roll_call.0.load(Relaxed), 0);
     visit(root, |entry| {
         let Entry::Remote(Fact::Written(objects)) = entry else { return Ok(()) };
@@ -62,23 +69,49 @@ pub fn check_listed(root: &Root) -> Result<()> {
 
 impl Call<'_> {
     fn add(&mut self, url: &str) -> Result<()> {
+        let mut way = url;
         for (end, _) in url.rmatch_indices('/') {
             if self.root.identities.lock().is_known(tree_key(&url[..end]))? {
                 self.waiting.entry(url[..=end].into()).or_default().push(url[end + 1..].into());
+                way = &url[..end];
                 break;
             }
+        }
+        while let Some((folder, name)) = way.rsplit_once('/').filter(|(folder, _)| !folder.ends_with(":/")) {
+            if !self.has_seen(way) {
+                self.ways.entry(format!("{folder}/")).or_default().entry(name.into()).or_insert_with(|| url.into());
+            }
+            way = folder;
         }
         Ok(())
     }
 
     fn check_waiting(&mut self) -> Result<()> {
-        let trees = std::mem::take(&mut self.waiting);
+        let (trees, ways) = (std::mem::take(&mut self.waiting), std::mem::take(&mut self.ways));
         // A run that uses no server starts no threads for one.
-        if trees.is_empty() {
+        if trees.is_empty() && ways.is_empty() {
             return Ok(());
         }
         let checks = stream::iter(&trees).map(|(tree, paths)| self.check_tree(tree, paths));
-        wait(checks.buffer_unordered(REQUESTS_MAX).try_collect())
+        let levels = stream::iter(&ways).map(|(folder, names)| self.check_level(folder, names));
+        let trees = checks.buffer_unordered(REQUESTS_MAX).try_collect::<()>();
+        wait(try_join(trees, levels.buffer_unordered(REQUESTS_MAX).try_collect::<()>())).map(drop)
+    }
+
+    async fn check_level(&self, url: &str, names: &BTreeMap<String, String>) -> Result<()> {
+        let folder = Object::parse(url)?;
+        if names.len() > NAMES_LISTED_APART_MAX && !self.note(folder.list_level("")).await {
+            return Ok(());
+        }
+        let look = async |(name, object): (&String, &String)| {
+            let wanted = format!("{url}{name}");
+            let is_unlisted = async || {
+                let listing = folder.list_level(name).take_while(|_| std::future::ready(!self.has_seen(&wanted)));
+                !self.has_seen(&wanted) && self.note(listing).await && !self.has_seen(&wanted)
+            };
+            if is_unlisted().await { check_gone(&Object::parse(object)?, &folder, is_unlisted).await } else { Ok(()) }
+        };
+        stream::iter(names).map(look).buffer_unordered(REQUESTS_MAX).try_collect().await
     }
 
     async fn check_tree(&self, url: &str, paths: &[String]) -> Result<()> {
@@ -91,19 +124,8 @@ impl Call<'_> {
         }
         let look = async |path: &String| {
             let object = tree.below(path)?;
-            // A reader may have taken it away, and a writer may since have put it back.
-            let exists = async || match object.head().await {
-                Err(error) if error.kind == ErrorKind::Denied => Ok(false),
-                head => head.map(|head| head.is_some()),
-            };
             let is_unlisted = async || self.list(&tree, first_name(path)).await && !self.has_seen(&object.to_string());
-            if !(exists().await? && is_unlisted().await && exists().await?) {
-                return Ok(());
-            }
-            fail(format!(
-                "the store has `{object}`, but leaves it out of its listing of `{tree}`, so no glob would find it. Give \
-                 it or its folder another name"
-            ))
+            check_gone(&object, &tree, is_unlisted).await
         };
         stream::iter(unseen()).map(look).buffer_unordered(REQUESTS_MAX).try_collect().await
     }
@@ -112,16 +134,35 @@ impl Call<'_> {
         matches!(self.seen.lock().get(key_of(&url)), Ok(Some(_)))
     }
 
-    /// False if it can't be listed, which proves nothing against the objects.
     async fn list(&self, tree: &Object, start: &str) -> bool {
+        self.note(tree.list_tree(start)).await
+    }
+
+    /// False if it can't be listed, which proves nothing against the objects.
+    async fn note(&self, listing: impl Stream<Item = offshoot_s3::Result<Listed>>) -> bool {
         let note = |listed: Listed| self.seen.lock().insert(key_of(&listed.object().to_string()), 0);
-        let Err(error) = tree.list_tree(start).map_ok(note).try_collect::<()>().await else { return true };
+        let Err(error) = listing.map_ok(note).try_collect::<()>().await else { return true };
         if error.kind != ErrorKind::Denied {
             let notice = format!("can't check that globs find what the run has written: {error}");
             (self.root.observer)(OutputEvent::Notice(notice));
         }
         false
     }
+}
+
+/// For an object that a listing of `folder` didn't lead to. A reader may have taken it away, and a writer may since have put it back.
+async fn check_gone(object: &Object, folder: &Object, is_unlisted: impl AsyncFn() -> bool) -> Result<()> {
+    let exists = async || match object.head().await {
+        Err(error) if error.kind == ErrorKind::Denied => Ok(false),
+        head => head.map(|head| head.is_some()),
+    };
+    if !(exists().await? && is_unlisted().await && exists().await?) {
+        return Ok(());
+    }
+    fail(format!(
+        "the store has `{object}`, but leaves it out of its listing of `{folder}`, so no glob there would find it. Give it or \
+         its folder another name"
+    ))
 }
 
 fn first_name(path: &str) -> &str {

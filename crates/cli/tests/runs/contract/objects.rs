@@ -45,6 +45,21 @@ fn a_clash_loses_no_object_wherever_its_steps_run() {
     });
 }
 
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_second_write_of_an_object_that_nothing_reads_takes_back_no_acknowledged_one() {
+    let body = r#"let saved = "first" | bytes() | write("s3://test/twice/it")
+        if saved > 0 { { "second" | bytes() | write("s3://test/twice/it") } on engine() }"#;
+    with_bucket(|| {
+        let folder = Folder::new();
+        put("twice/it", b"old");
+        let ended = folder.start_body(body, "").ends("failed");
+        assert!(ended.stderr.contains("twice/it` twice") && !ended.stderr.contains("is kept"), "{}", ended.stderr);
+        folder.resume(&ended.state, "").ends("failed");
+        assert_eq!((keys("twice").len(), get("twice/it").unwrap()), (1, b"first".into()));
+    });
+}
+
 const HELD_FILES: &str = r#"{
     sh("seq 100; hold more; seq 100 | sed s/^/late/") | lines() | each(name => name | bytes() | file(name))
         | write_files("s3://test/PREFIX/")

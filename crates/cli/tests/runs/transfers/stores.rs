@@ -66,11 +66,17 @@ impl Bucket {
             ("GET", Some(_)) => status("501 Not Implemented"),
             ("GET", None) if value("list-type").is_some() => {
                 let rest = "<LastModified>2026-01-01T00:00:00Z</LastModified><ETag>1</ETag>";
-                let item = |(key, data): (_, &Vec<u8>)| {
-                    format!("<Contents><Key>{key}</Key><Size>{}</Size>{rest}</Contents>", data.len())
+                let prefix = value("prefix").unwrap_or("");
+                let item = |(key, data): (&String, &Vec<u8>)| match key.strip_prefix(prefix)?.split_once('/') {
+                    Some((name, _)) if value("delimiter").is_some() => {
+                        Some(format!("<CommonPrefixes><Prefix>{prefix}{name}/</Prefix></CommonPrefixes>"))
+                    }
+                    _ => Some(format!("<Contents><Key>{key}</Key><Size>{}</Size>{rest}</Contents>", data.len())),
                 };
-                let listed = self.objects.iter().filter(|(key, _)| key.starts_with(value("prefix").unwrap_or("")));
-                document("ListBucketResult", &String::from_iter(listed.map(item)))
+                let mut listed = Vec::from_iter(self.objects.iter().filter_map(item));
+                listed.dedup();
+                listed.sort_by_key(|item| item.starts_with("<CommonPrefixes>"));
+                document("ListBucketResult", &listed.concat())
             }
             ("PUT", _) if request.contains("if-none-match") && self.objects.contains_key(&key) => status("412 Exists"),
             ("PUT", _) => {
