@@ -53,3 +53,18 @@ costs a wait that `status` names. `after:` on a whole block or call waits for th
 - Taking the first 250 MB of a gzip of 259 MB took 1.18 to 1.42 s, and 0.66 to 0.92 s with `peek: true`, which decompresses it
   once. That was three runs each of a debug build, on a busy machine.
 - In a `try`, a damaged archive with a reader that may stop gives nothing, where it gave its start.
+
+## Tried independently
+
+About 110 programs put a `once` deployment behind a check that ends after 3 s, once passing and once failing. They had nested, generic and
+recursive calls with `stdin()` or `live` in some, pools, linked items, `keep_going`, `steps`, and 21 ways to pipe a check into a reader that exits.
+An approval and an `each` with `keep_going` in a whole block also held through the loss of their engines and then of the root.
+
+- **A whole result lost its checks** in a list, a record, a bundle of calls, `??`, or as the result of an `if` or a block. [Fixed](bugs/gathered-whole-opens-gate.md).
+  Both sides of such an `if` are waited for.
+- **One `live` command hid all the checks of its `each`.** Such an `each` is now waited for, which may be for ever. That is a wait, and no open gate.
+- **`after: [validate(stdin())]` waited for nothing,** if that had no result. It is refused.
+- These still go ahead, as the manual says: a named part, also `unwrap(t.part)` of a `try` whose other check then fails; a whole result that is
+  given to a treatment; and a block's `live` commands, searches and fallible expressions.
+- `gunzip | take` of 40 MiB with a spool of 8 MiB passed for a file and a URL, and gave nothing of a damaged one. From a command it
+  ends as `over_limit`, where 0.4.0 passed. The manual now says so.

@@ -40,7 +40,7 @@ mod wholes;
 
 use crate::diagnostics::{Diagnostic, Diagnostics, Span};
 use crate::editor::Notes;
-use crate::emit::{Builder, Draft, await_checks, bind_to_approvals, finish};
+use crate::emit::{Builder, Draft, bind_to_approvals, finish};
 use crate::limits::{TYPE_NESTING_MAX, TYPE_PARTS_MAX, WORK_MAX};
 use crate::syntax::ast;
 use declarations::Declarations;
@@ -158,7 +158,7 @@ pub fn check(
         checker.lint_dropped_values();
         checker.lint_tries();
         let entries = Vec::from_iter([main].into_iter().chain(finally));
-        await_checks(&mut checker.builder, &checker.wholes.marked, &entries, registry);
+        checker.await_wholes(&entries, registry);
         checker.lint_gates();
         checker.lint_approvals();
         checker.lint_playlists();

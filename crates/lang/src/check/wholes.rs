@@ -5,11 +5,12 @@ use super::drafts::node;
 use super::operand::Operand;
 use super::types::Ty;
 use super::{Checker, Context, all};
-use crate::diagnostics::Span;
-use crate::emit::{Symbol, Whole, walk};
-use crate::syntax::ast::{self, ExprKind, Statement};
-use offshoot_graph::{Expr, Op, Value};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use crate::diagnostics::{Diagnostic, Span};
+use crate::emit::{Symbol, Whole, await_checks, walk};
+use crate::syntax::ast::{self, ExprKind, Operator, Statement};
+use offshoot_graph::{BinaryOp, Expr, GraphId, Op, Value};
+use offshoot_treatment::Registry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 /// The blocks that come once the checks behind a whole result have passed. Any other operand has `None`.
 pub type Ends = Option<Vec<Symbol>>;
@@ -26,13 +27,34 @@ fn items_of(after: &ast::Expr) -> &[ast::Expr] {
     if let ExprKind::List(items) = &after.kind { items } else { std::slice::from_ref(after) }
 }
 
-/// The names that it only passes on.
-fn names_in(expr: &ast::Expr) -> Vec<&str> {
+/// The expressions that it only gathers, or chooses between.
+fn parts_of(expr: &ast::Expr) -> Vec<&ast::Expr> {
+    use ExprKind::*;
     match &expr.kind {
-        ExprKind::Name(name) => vec![&name.text],
-        ExprKind::Parenthesized(inner) => names_in(inner),
-        ExprKind::Bundle(parts) => parts.iter().flat_map(|(_, part)| names_in(part)).collect(),
+        Parenthesized(_) | List(_) | Map(_) | Record(_) | Bundle(_) | Try(_) => expr.operands(),
+        Binary(Operator::OrElse | Operator::Plain(BinaryOp::Add), ..) => expr.operands(),
+        If(..) => expr.operands().split_off(1),
+        On(inner, _) => vec![inner],
         _ => Vec::new(),
+    }
+}
+
+/// The names from outside that it only passes on.
+fn names_in(expr: &ast::Expr) -> BTreeSet<&str> {
+    match &expr.kind {
+        ExprKind::Name(name) => BTreeSet::from([&*name.text]),
+        ExprKind::Block(block) => {
+            let Some((Statement::Expr(result), before)) = block.statements.split_last() else { return BTreeSet::new() };
+            let mut names = names_in(result);
+            for statement in before.iter().rev() {
+                match statement {
+                    Statement::Let { name, value, .. } if names.remove(&*name.text) => names.extend(names_in(value)),
+                    _ => {}
+                }
+            }
+            names
+        }
+        _ => parts_of(expr).into_iter().flat_map(names_in).collect(),
     }
 }
 
@@ -83,7 +105,7 @@ impl Checker<'_> {
             ExprKind::Call(call) if &*call.name.text == "each" || self.treatment_named(&call.name).is_some() => {
                 Some(Extent::LastSubgraph)
             }
-            _ => None,
+            _ => parts_of(expr).into_iter().any(|part| self.extent(part).is_some()).then_some(Extent::All),
         }
     }
 
@@ -93,10 +115,11 @@ impl Checker<'_> {
         expr: &ast::Expr,
         check: impl FnOnce(&mut Self) -> Option<Operand>,
     ) -> Option<(Operand, Ends)> {
+        let named = names_in(expr).into_iter().filter_map(|name| self.wholes.named.get(&self.names.place_of(name)?));
+        let named = Vec::from_iter(named);
+        let mut ends = Vec::from_iter(BTreeSet::from_iter(named.iter().copied().flatten().copied()));
         let Some(extent) = self.extent(expr) else {
-            let named =
-                names_in(expr).into_iter().filter_map(|name| self.wholes.named.get(&self.names.place_of(name)?));
-            let ends = named.cloned().reduce(|all, more| [all, more].concat());
+            let ends = (!named.is_empty()).then_some(ends);
             return Some((check(self)?, ends));
         };
         let first = self.draft.nodes.len();
@@ -106,11 +129,24 @@ impl Checker<'_> {
             Extent::All => nodes.iter().position(|node| node.op != Op::Value),
             Extent::LastSubgraph => nodes.iter().rposition(|node| !walk::bodies(&node.op).is_empty()),
         };
-        let Some(outside) = outside else { return Some((operand, Some(Vec::new()))) };
-        let whole = Whole { steps: nodes.len() - outside, has_sinks_awaited: operand.clone().split().0.is_empty() };
+        let Some(outside) = outside else { return Some((operand, Some(ends))) };
+        let (values, streams) = operand.clone().split();
+        let place_if_bare = (values.is_empty() && streams.is_empty()).then_some(expr.span);
+        let whole = Whole { steps: nodes.len() - outside, has_sinks_awaited: values.is_empty(), place_if_bare };
         let end = self.emit(node("", Op::Value, vec![Expr::Const(Value::Int(0))], Vec::new()), &Ty::Int).symbol()?;
         self.wholes.marked.insert(end, whole);
-        Some((operand, Some(vec![end])))
+        ends.push(end);
+        Some((operand, Some(ends)))
+    }
+
+    pub fn await_wholes(&mut self, entries: &[GraphId], registry: &Registry) {
+        for span in await_checks(&mut self.builder, &self.wholes.marked, entries, registry) {
+            let message =
+                "`after` would wait for nothing in this, since it never waits for what `stdin()` or `live` feeds";
+            let help =
+                "if that ends, give this a result, such as the `.status` of its command, and `after` waits for it";
+            self.report(Diagnostic::at(span, message).help(help));
+        }
     }
 
     /// The blocks that `after: [a, b]` waits for. It is a gate unless it only delays a `fail`.

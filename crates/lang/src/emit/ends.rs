@@ -5,6 +5,7 @@
 
 use super::wiring::{Wiring, is_endless, may_not_end, reach, stops_reading};
 use super::{Builder, Owner, Symbol, is_sink, walk};
+use crate::diagnostics::Span;
 use offshoot_graph::{CommandOutput, Expr, GraphId, Node, Op, Shape, Type, Value};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -17,6 +18,8 @@ pub struct Whole {
     pub steps: usize,
     /// Whether its result has no block, so that what it saves is all that it gives.
     pub has_sinks_awaited: bool,
+    /// Where it is written, if it has no result at all.
+    pub place_if_bare: Option<Span>,
 }
 
 /// A node's graph, and its place in that.
@@ -27,7 +30,7 @@ struct Facts {
     /// The streams that surely come from `stdin()` or a `live` command, and those that may come from an unchecked one too.
     endless: HashSet<Symbol>,
     stoppable: HashSet<Symbol>,
-    /// The graphs that hold such steps, at any depth.
+    /// The graphs that hold such steps, at any depth. A check or a sink that may never end counts only as the last kind.
     with_checks: HashSet<GraphId>,
     with_sinks: HashSet<GraphId>,
     with_endless_steps: HashSet<GraphId>,
@@ -47,10 +50,16 @@ struct Joiner<'a> {
     changed: BTreeSet<GraphId>,
 }
 
-/// `wholes` are by the output of the step that marks their end.
-pub fn await_checks(builder: &mut Builder, wholes: &HashMap<Symbol, Whole>, entries: &[GraphId], registry: &Registry) {
+/// `wholes` are by the output of the step that marks their end. Gives the places of those that would be no gate, since all
+/// that there is to wait for in them may never end.
+pub fn await_checks(
+    builder: &mut Builder,
+    wholes: &HashMap<Symbol, Whole>,
+    entries: &[GraphId],
+    registry: &Registry,
+) -> Vec<Span> {
     if wholes.is_empty() {
-        return;
+        return Vec::new();
     }
     let wiring = Wiring::new(builder);
     let marks = wiring.nodes().filter_map(|(id, at, node)| {
@@ -58,8 +67,20 @@ pub fn await_checks(builder: &mut Builder, wholes: &HashMap<Symbol, Whole>, entr
         Some(((id, at), at - whole.steps..at, whole.has_sinks_awaited))
     });
     let (pending, facts) = (marks.collect(), Facts::new(&wiring, entries, registry));
+    let may_go_on = |node: &Node| {
+        goes_on(node, &facts.endless) || walk::bodies(&node.op).iter().any(|it| facts.with_endless_steps.contains(it))
+    };
+    let doubtful = Vec::from_iter(wiring.nodes().filter_map(|(id, at, node)| {
+        let whole = wholes.get(node.outputs.first()?)?;
+        let place = whole.place_if_bare?;
+        wiring.sketch(id).draft.nodes[at - whole.steps..at].iter().any(may_go_on).then(|| (id, node.outputs[0], place))
+    }));
     let (ports, counts, changed) = Default::default();
     Joiner { builder, registry, facts, ports, pending, counts, changed }.run();
+    let waits_for_nothing = |id: GraphId, end| {
+        builder.sketches[id as usize].draft.nodes.iter().any(|node| node.outputs == [end] && node.blocks.is_empty())
+    };
+    doubtful.into_iter().filter(|&(id, end, _)| waits_for_nothing(id, end)).map(|(.., place)| place).collect()
 }
 
 /// The block that tells whether it has passed, if it is a check.
@@ -117,8 +138,8 @@ impl Facts {
         let endless = streams_from(wiring, &used, is_endless);
         Self {
             stoppable: streams_from(wiring, &used, may_not_end),
-            with_checks: graphs_with(&|node| verdict_of(node).is_some()),
-            with_sinks: graphs_with(&|node| is_sink(&node.op, registry)),
+            with_checks: graphs_with(&|node| verdict_of(node).is_some() && !goes_on(node, &endless)),
+            with_sinks: graphs_with(&|node| is_sink(&node.op, registry) && !goes_on(node, &endless)),
             with_endless_steps: graphs_with(&|node| goes_on(node, &endless)),
             endless,
             users,
@@ -177,8 +198,8 @@ impl Joiner<'_> {
             _ if !(holds(&facts.with_checks) || (has_sinks_awaited && holds(&facts.with_sinks))) => None,
             // Only its readers know which of its items count.
             (Owner::Search, _) => None,
-            // These end only with all that is in them.
-            (Owner::Try, _) | (_, Op::Each { .. }) if holds(&facts.with_endless_steps) => None,
+            // It ends only with all that is in it, and its failures stop nothing. Those of an `each` do, so that is waited for.
+            (Owner::Try, _) if holds(&facts.with_endless_steps) => None,
             (Owner::Try, _) => nodes[at..].iter().find(|node| node.label == "try").map(|failures| failures.outputs[0]),
             (_, Op::Each { .. }) => {
                 let port = self.port(&bodies, has_sinks_awaited);

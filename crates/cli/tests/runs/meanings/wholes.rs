@@ -50,10 +50,45 @@ fn after_waits_for_every_check_in_a_block_or_call() {
         "descend(2)".into(),
         "{ let inner = both(); 1 }".into(),
         "both(); let checks = (all: checks, other: 1)".into(),
-        r#"look(bytes("")); let other = look(stdin()); sh("true", after: [other])"#.into(),
+        r#"look(bytes("")); let other = { look(stdin()); 1 }; sh("true", after: [other])"#.into(),
     ] {
         assert_stays_shut(&format!("let checks = {checks}"));
     }
+}
+
+#[test]
+fn a_whole_result_stays_whole_when_it_is_gathered_or_chosen() {
+    for checks in [
+        "both(); let checks = [checks] + [1]",
+        "both(); let checks = { lint: checks }",
+        "both(); let checks = if range(1) | count() > 0 { [checks] } else { [] }",
+        r#"both(); let checks = { let inner = checks; let checks = sh("true"); inner } on engine()"#,
+        r#"(lint: both(), test: sh("true").status)"#,
+        "[1, both()]",
+        "at([1], 1) ?? both()",
+    ] {
+        assert_stays_shut(&format!("let checks = {checks}"));
+    }
+}
+
+#[test]
+fn a_live_command_hides_no_other_check_of_its_each() {
+    assert_stays_shut(&format!(r#"let checks = {{ range(1) | each(n => {{ sh("true", live: true); {LINT} }}); 1 }}"#));
+}
+
+#[test]
+fn after_refuses_a_call_in_which_it_would_wait_for_nothing() {
+    let of = |checks: &str| format!(r#"let checks = {checks}; exec(["deploy"], after: [checks])"#);
+    let refused = [
+        r#"if flag { stdin() | exec(["validate"]) }"#,
+        r#"{ let saved = stdin() | write("out") }"#,
+        r#"range(2) | each(n => if flag { exec(["test"], live: true) })"#,
+    ]
+    .map(of);
+    let accepted =
+        [r#"{ (stdin() | exec(["validate"])).status }"#, r#"if flag { exec(["test"], check: false) }"#].map(of);
+    let [refused, accepted] = [&refused[..], &accepted].map(|all| Vec::from_iter(all.iter().map(String::as_str)));
+    assert_refuses("", &refused, "would wait for nothing", &accepted);
 }
 
 #[test]
