@@ -38,6 +38,9 @@ verdict=0; expect() { [ "$2" = "$3" ] || { echo "$1: expected '$2'; got '$3'"; v
 nft 'add table ip site; add chain ip site forward { type filter hook forward priority 0; policy drop; }' || exit 99
 timeout 60 "${serve[@]}" > refused 2>&1; expect "a firewall that forwards nothing" 1 "$(grep -c 'drops forwarded packets' refused)"
 nft 'add rule ip site forward iifname "offshoot*" accept; add rule ip site forward oifname "offshoot*" accept'
+nft 'add table ip exits; add chain ip exits output { type filter hook output priority 0; policy drop; }; add rule ip exits output oifname { lo, to77, to78 } accept'
+timeout 60 "${serve[@]}" > refused 2>&1; expect "a firewall that lists what may go out" 1 "$(grep -c 'drops outgoing packets' refused)"
+nft 'add rule ip exits output oifname "offshoot*" accept'
 bg "${serve[@]}" > serve.log 2>&1
 until_ 'grep ready far.log && grep ready near.log && curl -s 127.0.0.1:7002'
 cat > p.flow <<'END'
@@ -45,7 +48,7 @@ treatment main(script: String) { exec(["bash", "-c", script], files: read_files(
 END
 inside() { "$OFFSHOOT" submit --service http://127.0.0.1:7002 p.flow "script=$1" --upload ask.py --upload server.py --wait 2> said; }
 expect "another machine" "10.77.0.1 True" "$(inside 'python3 ask.py 10.77.0.2 8125')"
-nft delete table ip site
+nft 'delete table ip site; delete table ip exits'
 expect "from a port of root's" closed "$(inside 'python3 ask.py 10.77.0.2 700')"
 echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet  # As Kubernetes sets it.
 expect "the machine's loopback" "closed closed" "$(inside 'python3 ask.py 127.0.0.1; python3 ask.py 127.0.0.1 0 eth0' | xargs)"
@@ -59,11 +62,13 @@ expect "the sandbox from itself" "$address True" "$(nsenter -t "$sandbox" -n pyt
 for rules in kept flushed; do
     expect "the sandbox from the machine, with its rules $rules" closed "$(python3 ask.py "$address")"
     expect "the sandbox from a neighbour, with its rules $rules" closed "$(ip netns exec n78 python3 ask.py "$address")"
+    expect "one neighbour from the other, with the machine's rules $rules" closed "$(ip netns exec n78 python3 ask.py 10.77.0.2)"
     nft flush ruleset
 done
 expect "the sandbox from another" closed "$(inside "python3 ask.py $address")"
 expect "one neighbour from the other, once a sandbox has started after a flush" closed "$(ip netns exec n78 python3 ask.py 10.77.0.2)"
-echo 1 > /proc/sys/net/ipv4/conf/to78/forwarding; inside true
+echo 1 | tee /proc/sys/net/ipv4/conf/to7[78]/forwarding > /dev/null
+expect "another machine, from one that routes" "10.77.0.1 True" "$(inside 'python3 ask.py 10.77.0.2')"
 expect "one neighbour from the other, if the operator wants that" "10.78.0.2 True" "$(ip netns exec n78 python3 ask.py 10.77.0.2)"
 kill "$sandbox"; until_ '! ip -o link | grep offshoot'
 exit $verdict

@@ -1,4 +1,4 @@
-//! For tests with `--isolate`, which changes the forwarding and the firewall of the network that it runs in.
+//! For tests with `--isolate`, which changes the firewall of the network that it runs in.
 
 /// Gives this thread, and all that it starts, a network that has only a loopback. It needs root.
 pub fn enter() {

@@ -1,4 +1,4 @@
-//! For tests with `--isolate`, which changes the forwarding and the firewall of the network that it runs in.
+//! For tests with `--isolate`, which changes the firewall of the network that it runs in.
 
 const IS_INSIDE: &str = "TEST_HAS_OWN_NETWORK";
 

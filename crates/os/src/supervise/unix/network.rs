@@ -2,10 +2,11 @@
 //! makes them anew, so a reset arrives as one, and what a command has sent goes on after its end.
 //!
 //! What keeps a sandbox closed is in its own namespace, where nothing that the machine's firewall does can remove it. The
-//! pair goes with that namespace. The machine's one table stays.
+//! pair goes with that namespace. The machine's one table stays. No other interface is made to forward, since that would
+//! outlast the table, and leave the machine a router.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::process::{Command, Stdio};
@@ -19,29 +20,23 @@ const PREFIX: &str = "offshoot";
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
 const PAIRS: u32 = 1 << 16;
 const SETTINGS: &str = "/proc/sys/net/ipv4/conf";
-/// Any value but 0 turns an interface's forwarding on. This one records that it is on for sandboxes alone, and outlasts a
-/// flush of the firewall. The operator's own 1 takes its place.
-const ON_FOR_SANDBOXES: &str = "2";
 const SYSTEM_PATH: &str = "/usr/sbin:/sbin:/usr/bin:/bin";
 
-/// Interfaces in `opened` forward only for sandboxes' sake, so they route nothing new for the machine's neighbours. A sandbox
-/// can't choose its port, which could be one of the machine's own servers'.
+/// A sandbox can't choose its port, which could be one of the machine's own servers'.
 const MACHINES_RULES: &str = r#"
     table ip offshoot {
-        set opened { type ifname; }
+        chain answers { type filter hook prerouting priority dstnat + 1; }
         chain forward { type filter hook forward priority filter; }
         chain sources { type nat hook postrouting priority srcnat; }
     }
-    flush set ip offshoot opened
-    flush chain ip offshoot forward
-    flush chain ip offshoot sources
-    add rule ip offshoot forward ct state established,related accept
+    flush table ip offshoot
     add rule ip offshoot forward iifname "offshoot*" ct state invalid drop
-    add rule ip offshoot forward ct status dnat accept
-    add rule ip offshoot forward iifname @opened drop
     add rule ip offshoot sources iifname "offshoot*" meta l4proto { tcp, udp } masquerade to :32768-60999 fully-random
     add rule ip offshoot sources iifname "offshoot*" masquerade
 "#;
+
+/// For an interface that doesn't forward. An answer has its sandbox's address again by now, and the machine sends a copy there.
+const PASS_ANSWERS: &str = r#"ct direction reply ct status snat fib daddr oifname "offshoot*" dup to ip daddr drop"#;
 
 /// Some servers trust a port below 1024 to be root's.
 const OWN_RULES: &str = r#"
@@ -90,23 +85,19 @@ fn make_pair(first: Pid) -> io::Result<u32> {
 
 /// Answers may come in on any interface.
 fn forward_for(own_end: &str) -> io::Result<()> {
-    let switch = |name: &str| format!("{SETTINGS}/{name}/forwarding");
+    let rule = |name: &String| format!("add rule ip offshoot answers iifname \"{name}\" {PASS_ANSWERS}\n");
+    let answers = String::from_iter(closed_interfaces()?.iter().map(rule));
+    run("nft", &["-f", "-"], &[MACHINES_RULES, &answers].concat())?;
+    fs::write(format!("{SETTINGS}/{own_end}/forwarding"), "1")
+}
+
+/// The machine's own, which don't forward.
+fn closed_interfaces() -> io::Result<Vec<String>> {
     let names = fs::read_dir(SETTINGS)?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
     let is_other = |name: &String| !matches!(&name[..], "all" | "default" | "lo") && !name.starts_with(PREFIX);
-    let is_no_router = |name: &String| {
-        fs::read_to_string(switch(name)).is_ok_and(|value| ["0", ON_FOR_SANDBOXES].contains(&value.trim()))
-    };
-    let closed =
-        Vec::from_iter(names.filter(is_other).filter(|name| !name.contains(['"', '*', '\\'])).filter(is_no_router));
-    let notes =
-        String::from_iter(closed.iter().map(|name| format!("add element ip offshoot opened {{ \"{name}\" }}\n")));
-    run("nft", &["-f", "-"], &[MACHINES_RULES, &notes].concat())?;
-    for name in &closed {
-        // It may have gone.
-        fs::write(switch(name), ON_FOR_SANDBOXES)
-            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
-    }
-    fs::write(switch(own_end), "1")
+    let is_closed =
+        |name: &String| fs::read_to_string(format!("{SETTINGS}/{name}/forwarding")).is_ok_and(|it| it.trim() == "0");
+    Ok(names.filter(is_other).filter(|name| !name.contains(['"', '*', '\\'])).filter(is_closed).collect())
 }
 
 fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
@@ -121,18 +112,28 @@ fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
     run("ip", &["-batch", "-"], &setting).map(drop)
 }
 
-/// Fails if a chain of the machine's firewall drops what it isn't told to forward, and none names the sandboxes' interfaces.
+/// Fails if a chain of the machine's firewall drops what it isn't told to pass, and none names the sandboxes' interfaces.
 pub fn check_firewall() -> io::Result<()> {
     let listing: serde_json::Value = serde_json::from_slice(&run("nft", &["-j", "list", "ruleset"], "")?)?;
     let all = |kind| listing["nftables"].as_array().into_iter().flatten().filter_map(move |entry| entry.get(kind));
-    for chain in all("chain").filter(|it| it["hook"] == "forward" && it["policy"] == "drop") {
+    let sends_answers = !closed_interfaces()?.is_empty();
+    for chain in all("chain").filter(|it| it["policy"] == "drop") {
+        let (packets, advice) = match chain["hook"].as_str() {
+            Some("forward") => {
+                ("forwarded", format!("`iptables -I FORWARD -i {PREFIX}+ -j ACCEPT` and the same with `-o` do"))
+            }
+            Some("output") if sends_answers => {
+                ("outgoing", format!("`iptables -I OUTPUT -o {PREFIX}+ -j ACCEPT` does"))
+            }
+            _ => continue,
+        };
         let is_beside =
             |rule: &&serde_json::Value| rule["family"] == chain["family"] && rule["table"] == chain["table"];
         let is_ours = |rule: &serde_json::Value| rule["expr"].to_string().contains(&format!("\"{PREFIX}*\""));
         if (chain["family"] == "ip" || chain["family"] == "inet") && !all("rule").filter(is_beside).any(is_ours) {
             return Err(io::Error::other(format!(
-                "the firewall's table {} drops forwarded packets, so sandboxes would reach no other machine. Let them pass, as \
-                 `iptables -I FORWARD -i {PREFIX}+ -j ACCEPT` and the same with `-o` do",
+                "the firewall's table {} drops {packets} packets, so sandboxes would reach no other machine. Let them pass, as \
+                 {advice}",
                 chain["table"]
             )));
         }
