@@ -43,3 +43,11 @@ misses behaves as in bash.
 
 Nearly every pipeline's last stage now has a wrapper, which is one more `fork`. That wasn't timed. An endless loop before `head` now fails after 10 s or 256 MiB, and a server in
 `<(...)` after 10 s, each with the form that works. Cached results of scripts from 0.4.0 with those forms may be wrong.
+
+## Tried independently
+
+A model that hadn't written it ran 44 scripts: endless stages before `head` and `grep -q`, in conditions, functions, substitutions, jobs and `eval`, and the refused forms.
+
+- One broke the rule: [cut-job-turns-wait-false](bugs/cut-job-turns-wait-false.md).
+- `{ while :; do /bin/echo y; done || true; } | head -1` never ends, as in bash, since the loop ignores its program's death. The manual now says to `break`.
+- `cat missing /dev/zero | head -c 1` succeeds. A printer that dies of SIGPIPE has no status for an earlier error, which is the rule's price.

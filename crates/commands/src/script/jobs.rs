@@ -10,12 +10,17 @@ pub(super) const NOTE_FAILURE: &str = "[[ $_sh_status = 0 || ! -o pipefail || ! 
     IFS=' ' builtin read -r _ _ _ _sh_shell _ </proc/self/stat \
     && builtin echo $_sh_status >>\"$_sh_note.$_sh_shell.${_sh_count-0}\" || :; }; ";
 
+/// Another file says that the stage was cut off, which no test of `wait` may take for the job's own failure.
+pub(super) const NOTE_CUT: &str = "[[ ! ${_sh_note-} ]] || { IFS=' ' builtin read -r _ _ _ _sh_shell _ </proc/self/stat \
+    && builtin echo >>\"$_sh_note.$_sh_shell.${_sh_count-0}.cut\" || :; } 2>&-; ";
+
 /// A job that the script has signalled counts only if it is the last that `wait` names. A status with the job still there
 /// means that a trap has run, or that the job is disowned. Before 5.1, bash can't say which job `wait -n` has reported.
 /// The jobs are listed in a file if the disk has room, since a `$(...)` isn't told of those that have ended.
 pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _sh_first=0 _sh_file _sh_named=$#; builtin set +x; } 2>&-;
     if [[ ${1-} = -n && :${2-} != :-* ]] && ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] > 500)); then
-        builtin wait -p _sh_job "$@" || _sh_last=$?; [[ ${_sh_job-} ]] && builtin unset "_sh_jobs[$_sh_job]"; builtin return $_sh_last;
+        builtin wait -p _sh_job "$@" || _sh_last=$?;
+        [[ ! ${_sh_job-} ]] || { _sh_heed "$_sh_note.${_sh_jobs[_sh_job]-}"; builtin unset "_sh_jobs[$_sh_job]"; }; builtin return $_sh_last;
     elif [[ ${1-} = -* ]]; then
         _sh_wait "$@"; builtin return $_sh_last;
     fi;
@@ -34,12 +39,13 @@ pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _
         fi;
         ((_sh_last)) || [[ ! -e $_sh_file ]] || IFS= builtin read -r _sh_last <"$_sh_file" || _sh_last=1;
         ((_sh_first)) || [[ -e $_sh_file.excused || -e $_sh_file.excused$_sh_last ]] || _sh_first=$_sh_last;
-        builtin unset "_sh_jobs[$_sh_job]";
+        _sh_heed "$_sh_file"; builtin unset "_sh_jobs[$_sh_job]";
     done;
     ((_sh_named)) || { _sh_last=0; builtin wait || _sh_last=$?; };
     ((_sh_last || !_sh_first)) || builtin echo "line ${BASH_LINENO[0]-}: wait: a job failed with status $_sh_first."
         'To allow that, write wait $job || true' >&2 || :;
     builtin return $((_sh_last ? _sh_last : _sh_first)); };
+    _sh_heed() { [[ ! -e $1.cut || -e $1.excused ]] || { builtin echo 141 >>"$_sh_note"; builtin kill -URG ${_sh_nearest-} $$; } || :; };
     _sh_wait() { builtin local _sh_job; _sh_last=0; builtin wait "$@" || _sh_last=$?;
     for _sh_job in "${!_sh_jobs[@]}"; do
         builtin kill -0 "$_sh_job" 2>&- || builtin wait "$_sh_job" 2>&- || (($? != _sh_last)) || builtin unset "_sh_jobs[$_sh_job]";

@@ -48,7 +48,7 @@ pub(super) fn edits(stage: &Stage, line: &str) -> [Edit; 2] {
 /// What it means if the stage has lost its reader. A job's failure is for `wait` to report.
 fn verdict(stage: &Stage, line: &str) -> String {
     let fail_if = |test: &str, why: &str| {
-        let tell = if stage.is_job { String::new() } else { format!("{{ {NOTE}{SIGNAL}}} 2>&-; ") };
+        let tell = if stage.is_job { jobs::NOTE_CUT.into() } else { format!("{{ {NOTE}{SIGNAL}}} 2>&-; ") };
         format!(
             "[[ $_sh_status != 0 && -o pipefail ]] && {test}; }} 2>&- && {{ builtin echo \"{line}: {why}. Send its output \
              to a file, or allow that with {{ stage || true; }}\" >&2 || :; {tell}}}; {{ "
