@@ -30,3 +30,9 @@ The first test printed the answer to `stdout` and expected it back. It comes aft
 
 A call costs a copy of the files on a disk that can't share blocks, where a large renamed file used to cost a descriptor. That wasn't timed. A command with the option costs its
 engine a thread. Programs must ask, and must remove their own old checkpoints.
+
+## Tried independently
+
+A model that hadn't written it ran a job that rewrites 4 MB in place at each step, and checks its files as it starts. It was spoilt after its call and retried three times, and its root was
+stopped and resumed four times each with SIGTERM and SIGKILL. A script that spends its time writing and asking was stopped three times by its `timeout`, with a trap that overwrites the checkpoint. Each
+carried on from a whole set, and its output was exact. Of two calls at once, only one gets the answer's line.

@@ -22,7 +22,6 @@ The engine's timeout held a writing end of each output, to see whether it was fu
 - **The half second in which a process that is running may still open its pipe.** It is asked only once no output can be written, and decides whether to kill a reader or wait for it.
 - **The lone `sleep` of a killed watchdog** is no job. If it holds an output that is read, it now fails the step like any holder.
 - **A job in a step that keeps and reads nothing** is killed at once, as before.
-- **An endless command that prints little** waits for ever on a disk without its reserve, if it is `check: false` or `repeatable`. Its log says why. Any bound would fail a long, sound command.
 
 ## The network
 
@@ -41,10 +40,11 @@ What closes a sandbox is in its own namespace, so a reload of the machine's fire
 `SO_BINDTODEVICE` where `route_localnet` is set, source ports below 1024, and the choice of a source port on the machine. Name servers that a sandbox can't reach get a stand-in, which also ends
 [sandbox-skips-local-name-server](bugs/sandbox-skips-local-name-server.md). A closed socket keeps its namespace until its bytes are sent, so the wait for unsent bytes went.
 
-The first version noted in the table which interfaces it had made forward. A flush lost that, and left the machine a router for good. The value 2 in the interface's own setting is now the record, so the next
-sandbox mends the table. A routing rule would outlast the flush, but can't let a later Docker's answers through.
+Answers come in on the machine's own interfaces, and the first two versions made those forward, with a rule against other traffic. A flush of the firewall removed the rule, and left the
+machine a router. A routing rule would outlast the flush, but can't let a later Docker's answers through. So nothing of the machine's is made to forward now: the table sends a copy of each answer
+to its sandbox, with `dup`, and drops the original. That goes with the table. See [flush-leaves-machine-a-router](bugs/flush-leaves-machine-a-router.md).
 
-The price is on the machine: one table, forwarding on its interfaces, and a firewall that must let sandboxes out. `--isolate` refuses to start beside a forward chain whose policy drops them. It can't see
+The price is on the machine: one table, and a firewall that must let sandboxes out and their answers in. `--isolate` refuses to start beside a chain whose policy drops them. It can't see
 `iptables-legacy`, or a chain that ends in a rule that rejects, as `firewalld`'s does. There a sandbox's connections fail. All of this was tried in private networks only, and not beside Docker.
 
 Forty commands one after another took 3.49, 3.37 and 3.51 s in a debug build, and 2.26, 1.78 and 1.85 s in 0.4.0's release build. So a sandbox starts up to 40 ms later, for five runs of `ip` and `nft`. Two hundred at a width of
@@ -57,3 +57,13 @@ The judgement of readers by processor time and quiet, the pass for an idle one, 
 A step that leaves a holder or a daemon now takes `--grace` and fails, with what to write. The guard has a descriptor more for each output that is read. A `repeatable` or `check: false` command can't
 stream more than a pipe's worth on a disk with under 1 GiB free. A request that is refused whole on a disk with its reserve now passes for the command's own failure, whatever the log
 says: see [silent-refused-write-caught](bugs/silent-refused-write-caught.md).
+
+## Tried independently
+
+By a model that hadn't written it, on a busy machine. Twenty-four scripts with daemons and jobs, with and without `daemons: true`, and seven commands on a tmpfs of 32 MiB gave no cut output. Three things were mended:
+
+- [flush-leaves-machine-a-router](bugs/flush-leaves-machine-a-router.md). Before and after, a sandbox made 362 exchanges beside a firewall whose three chains drop by default: uploads with a half-close, downloads,
+  resets, refusals and UDP with fragments, half of them across a hop with an MTU of 1,300. All were right. One download took 1,613 MB/s with forwarding, and 1,421 MB/s with `dup`. A bridge as the machine's interface worked too.
+  No real network card, Docker or `iptables` was tried.
+- [endless-command-waits-for-status](bugs/endless-command-waits-for-status.md). The minute also fails a sound, long command on such a disk, which can give a `timeout`.
+- [endless-holder-never-fails](bugs/endless-holder-never-fails.md).

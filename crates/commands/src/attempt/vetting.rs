@@ -6,9 +6,12 @@ use offshoot_graph::CommandOutcome;
 use offshoot_os::supervise::PipeReader;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
+use tokio::sync::SetOnce;
 
 /// How often a pipe whose output waits is looked at.
 const HOLD_POLL: Duration = Duration::from_millis(20);
+/// How long output waits for a command with no `timeout`, which may be waiting to be stopped by that output's reader.
+const HOLD_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Attempt {
     /// The output of a `repeatable` command is acknowledged at once, and a reader that has enough stops an unchecked one.
@@ -55,7 +58,7 @@ impl Attempt {
 
     /// Asked before each batch. Only a status tells whether a write was refused, so output that would be used at once must
     /// wait for that if the disk has lacked its reserve. Gives what it had.
-    pub(super) async fn lack_that_holds_output(&self) -> Option<&str> {
+    async fn lack_that_holds_output(&self) -> Option<&str> {
         let base = self.disk_base.get().filter(|_| self.is_trusted_early())?.clone();
         if !self.disk_lack.initialized() {
             _ = self.disk_lack.set(self.resources.on_disk(move || lack_of_room(&base, None)).await?);
@@ -63,10 +66,39 @@ impl Attempt {
         self.disk_lack.get().map(String::as_str)
     }
 
-    pub(super) async fn tell_of_wait(&self, lack: &str) {
+    async fn tell_of_wait(&self, lack: &str) {
         if !self.has_told_of_wait.swap(true, Ordering::Relaxed) {
             self.say(&format!("[its output waits for its status, since its scratch disk had {lack}]")).await;
         }
+    }
+
+    fn refuse_to_wait(&self, lack: &str, why: &str) {
+        _ = self.voided.set(CommandOutcome::OverLimit(format!(
+            "its scratch disk had {lack}, so a write may have been refused. Only its status could tell, and {why}. Make room, \
+             or give --scratch a larger disk"
+        )));
+        _ = self.abandoned.set(());
+    }
+
+    /// Returns once it has ended the attempt, whose output has waited too long for these steps.
+    async fn lose_patience(&self, lack: &str, mut steps: std::ops::Range<usize>) {
+        if steps.all(|step| self.spec.timeout_of(step).is_some()) {
+            return std::future::pending().await;
+        }
+        tokio::time::sleep(HOLD_PATIENCE).await;
+        self.refuse_to_wait(lack, "output waits only a minute for that, unless the command has a `timeout`");
+    }
+
+    /// Gives whether a declared file may be passed on.
+    pub(super) async fn file_outlasts_disk_lack(&self, has_succeeded: &SetOnce<bool>) -> bool {
+        let Some(lack) = self.lack_that_holds_output().await else { return true };
+        self.tell_of_wait(lack).await;
+        tokio::select! {
+            biased;
+            _ = has_succeeded.wait() => {}
+            () = self.lose_patience(lack, 0..self.exited.len()) => {}
+        }
+        !self.abandoned.initialized()
     }
 
     /// Gives whether the batch that was taken from this pipe may be passed on. It can't wait if the command waits for it.
@@ -75,19 +107,23 @@ impl Attempt {
             return !self.disk_lack.initialized() || !self.is_trusted_early() || !self.abandoned.initialized();
         }
         let Some(lack) = self.lack_that_holds_output().await else { return true };
-        let mut was_full = false;
-        while !self.abandoned.initialized() && tokio::time::timeout(HOLD_POLL, self.exited[step].wait()).await.is_err()
-        {
-            // Its last write may just have filled it.
-            if std::mem::replace(&mut was_full, pipe.is_full()) && was_full {
-                _ = self.voided.set(CommandOutcome::OverLimit(format!(
-                    "its scratch disk had {lack}, so a write may have been refused. Only its status could tell, and its \
-                     output is too long to wait for that. Make room, or give --scratch a larger disk"
-                )));
-                _ = self.abandoned.set(());
-            } else {
-                self.tell_of_wait(lack).await;
+        let watch_pipe = async {
+            let mut was_full = false;
+            while !self.abandoned.initialized()
+                && tokio::time::timeout(HOLD_POLL, self.exited[step].wait()).await.is_err()
+            {
+                // Its last write may just have filled it.
+                if std::mem::replace(&mut was_full, pipe.is_full()) && was_full {
+                    self.refuse_to_wait(lack, "its output is too long to wait for that");
+                } else {
+                    self.tell_of_wait(lack).await;
+                }
             }
+        };
+        tokio::select! {
+            biased;
+            () = watch_pipe => {}
+            () = self.lose_patience(lack, step..step + 1) => {}
         }
         !self.abandoned.initialized()
     }

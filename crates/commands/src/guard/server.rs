@@ -467,7 +467,7 @@ impl Server {
                 }
                 continue;
             };
-            if command.writing_jobs.are_held_up(&survivors) {
+            if command.writing_jobs.are_held_up(&survivors, now, command.grace) {
                 *leftovers = Leftovers::new(now, command.grace);
             }
             let held = command.writing_jobs.judge(&survivors, leftovers.has_grace_left(now));

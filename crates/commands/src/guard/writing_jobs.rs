@@ -39,6 +39,10 @@ pub struct WritingJobs {
     /// Since when only daemons have been left, and whether the files have been looked at.
     alone_since: Option<(SystemTime, Instant)>,
     has_looked: bool,
+    /// When they were last looked at, and their processor time then.
+    last_look: Option<(Duration, Duration)>,
+    /// How long they have worked since the command's exit.
+    worked: Duration,
 }
 
 struct Output {
@@ -64,9 +68,15 @@ impl WritingJobs {
         })
     }
 
-    /// Whether they may be waiting for the rest of the program.
-    pub fn are_held_up(&self, survivors: &[Survivor]) -> bool {
-        survivors.iter().flat_map(|it| &it.full_outputs).any(|&pipe| self.outputs.iter().any(|it| it.identity == pipe))
+    /// Whether they may be waiting for the rest of the program. One that prints without end always is, so that excuses them
+    /// only until they have worked for a whole grace period.
+    pub fn are_held_up(&mut self, survivors: &[Survivor], now: Duration, grace: Duration) -> bool {
+        let used: Duration = survivors.iter().map(|it| it.cpu_time).sum();
+        if let Some((then, used_then)) = self.last_look.replace((now, used)) {
+            self.worked += used.saturating_sub(used_then).min(now.saturating_sub(then));
+        }
+        let mut full = survivors.iter().flat_map(|it| &it.full_outputs);
+        self.worked <= grace && full.any(|&pipe| self.outputs.iter().any(|it| it.identity == pipe))
     }
 
     /// If an output is still open, who keeps it so: the first of the line of processes that leads to it.

@@ -96,6 +96,8 @@ pub struct Survivor {
     pub name: String,
     /// Rather than asleep.
     pub is_running: bool,
+    /// With that of the children that it has waited for.
+    pub cpu_time: std::time::Duration,
     /// The pipes that it reads as its `stdin` or by name, apart from the engine's. Each is a [`PipeEnd::identity`].
     pub reads: Vec<u64>,
     pub has_unread_input: bool,

@@ -308,3 +308,12 @@ fn files_have_their_names_beside_a_start_up_file() {
     let body = r#"sh('''. ./lib''', files: read_files("in/*"), env: { BASH_ENV: "./lib" }) | stdout()"#;
     assert_eq!(folder.start_body(body, "").succeeds().text(), "./lib\n./lib\n");
 }
+
+/// Its pipe is nearly always full, as that of a job which waits for a slow reader is.
+#[test]
+fn a_process_that_prints_without_end_after_the_exit_fails_the_step() {
+    for script in ["setsid yes &", "yes | cat &"] {
+        let body = format!("sh('''{script}''') | sha256() | bytes() | stdout()");
+        Folder::new().start_body(&body, "--grace 300ms").ends("failed").assert_says("`yes` still held its `stdout`");
+    }
+}

@@ -70,6 +70,7 @@ impl Drop for Site {
 fn the_windows_build_works_under_wine() {
     let mut keeper = keep_wine_running();
     streams_pass_through_built_ins_and_commands();
+    only_several_steps_are_refused_an_input();
     a_tree_keeps_its_names_and_modes();
     for signal in [Signal::KILL, Signal::STOP] {
         the_commands_of_a_lost_engine_end_and_run_again(signal);
@@ -88,6 +89,16 @@ fn streams_pass_through_built_ins_and_commands() {
         concat(failed.stdout, bytes("{failed.status}")) | stdout()"#;
     assert_eq!(site.start(body, "").succeeds().text(), "C:\r\n7");
     assert_same(&site.folder.read("out"), &xor(input, 0xf0));
+}
+
+fn only_several_steps_are_refused_an_input() {
+    let site = Site::new();
+    let steps =
+        r#"steps((one: ["cmd", "/c", "echo 1"], two: ["cmd", "/c", "echo 2"])) on engine(os: "windows") | stdout()"#;
+    assert_eq!(site.start(steps, "").succeeds().text(), "1\r\n2\r\n");
+    site.start(&format!(r#"bytes("x") | {steps}"#), "")
+        .ends("failed")
+        .assert_says("several `steps` can't have `stdin` there");
 }
 
 fn a_tree_keeps_its_names_and_modes() {

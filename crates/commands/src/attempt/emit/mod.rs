@@ -62,12 +62,8 @@ impl Emitter {
         let (site, globs) = (self.site.clone(), self.globs.clone());
         let send_declared = async {
             while let Some(snapshot) = queue.recv().await {
-                if let Some(lack) = attempt.lack_that_holds_output().await {
-                    attempt.tell_of_wait(lack).await;
-                    has_succeeded.wait().await;
-                    if attempt.abandoned.initialized() {
-                        break;
-                    }
+                if !attempt.file_outlasts_disk_lack(has_succeeded).await {
+                    break;
                 }
                 send(attempt, snapshot, &site, &globs, reads).await?;
             }

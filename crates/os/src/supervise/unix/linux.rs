@@ -154,6 +154,7 @@ pub fn survivor(pid: Pid, session: Pid, engines_pipes: &[u64]) -> Option<Survivo
         is_in_session: fields.split(' ').nth(3)?.parse() == Ok(session.as_raw_pid()),
         name: name(pid)?,
         is_running: fields.starts_with(['R', 'D']),
+        cpu_time: cpu_time(pid).unwrap_or_default(),
         ..Survivor::default()
     };
     for OpenFile { link, kind, inode, mode } in open_files(thread) {
