@@ -55,3 +55,22 @@ ending, and the revival of keys with its reordering of groups.
 - A run of a group lists its note as it is accepted, twice for each root, and once for each claim.
 - A service without replicas has one more transaction and one sync of a folder for each root, cancel and answer. Those that come together share them.
 - A moved run has no details in `status`, and can't be reused. An expired run's staging stays if 0.4.0 left it without a seal.
+
+## Tried independently
+
+On real processes and a busy machine, with 0.4.0 as the control.
+
+- **Hot backups,** put back with six sets of `rsync` options, after a kill and after a clean stop: no `once` command ran twice in the 12 trials, also after resumes.
+- **`--supersede` with the bucket paused** for 2 and 6 s, as the older run reached its claim: that never deployed. Nor did a root that was resumed by hand.
+- **Disks.** Restarts kept open runs on tmpfs, ramfs, overlay, bindfs and ext4 with no times of birth, and so did new mounts of the last three. A new mount of
+  a FUSE disk that numbers inodes afresh counts as a copy, and so does `chown -R` on bindfs. Both fail by name, and the manual now says so. A reused inode
+  [hid a restore](bugs/restored-seal-reuses-inode.md).
+- **Upgrades from 0.4.0** with open runs and groups. SQLite lost nothing and saw no copy. A rolling upgrade on PostgreSQL [gave a group's last run no
+  root](bugs/upgraded-group-run-gets-no-root.md), and [let an older run deploy](bugs/rolling-upgrade-deploys-old-run.md). So each read of a replicas' note
+  by a root is now two requests.
+- **A move that failed** after 32 of 37 runs, a resume, and a second move: every run and both downloads that were tried arrived. A row from the first try
+  keeps its old `superseded_by`, which only shows, since a moved run can't be resumed.
+- **Step ids** of 18 steps, in nested `each`es and a recursion, stayed distinct and the same through retries, three killed engines, a killed root and a resume.
+  Those of `finally` are new under each root, as its steps are.
+- **`unsealed-restore-repeats-once`:** a state of 0.1.0 that was copied over itself deployed twice under 0.4.0. Now it is refused.
+- The first [`--again` after a restore](bugs/restored-run-ignores-first-again.md) was dropped.

@@ -26,6 +26,8 @@ pub struct Briefing {
     pub locale: Option<offshoot_os::Locale>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
+    /// The `--again` of the resume that gives such a run its first root.
+    pub again: Vec<String>,
     /// A new run's id at the service.
     pub id: Option<String>,
     pub secrets: secrets::Sent,

@@ -15,6 +15,8 @@ pub struct Place {
     pub group: String,
     pub note: Note,
     pub member: Member,
+    /// The URL at which replicas of release 0.4.0 note the run that they started last.
+    pub earlier_note: Option<String>,
 }
 
 /// A later run of the group is greater.
@@ -23,6 +25,11 @@ pub struct Member {
     pub number: u64,
     /// At its service.
     pub id: String,
+}
+
+/// A number is a time in microseconds, so that it rises even after all that recorded the last one has been rolled back.
+pub fn number_at(seconds: f64) -> u64 {
+    (seconds * 1e6).round() as u64
 }
 
 /// A path or a URL.
@@ -34,7 +41,20 @@ impl Place {
     /// empty note has been moved or removed, and proves nothing.
     pub fn superseder(&self) -> io::Result<Option<String>> {
         let latest = self.note.members()?.pop().ok_or_else(|| io::Error::other("it has been moved or removed"))?;
+        let latest = self.last_of_earlier_release()?.filter(|last| *last > latest).unwrap_or(latest);
         Ok((latest > self.member).then_some(latest.id))
+    }
+
+    pub fn last_of_earlier_release(&self) -> io::Result<Option<Member>> {
+        #[derive(Deserialize)]
+        struct Latest {
+            id: String,
+            submitted_at: f64,
+        }
+        let Some(url) = &self.earlier_note else { return Ok(None) };
+        let json = notes::read(url).map_err(io::Error::other)?;
+        let latest = json.and_then(|json| serde_json::from_slice::<Latest>(&json).ok());
+        Ok(latest.map(|Latest { id, submitted_at }| Member { number: number_at(submitted_at), id }))
     }
 
     pub fn superseded_by(&self, later: &str) -> String {
@@ -103,6 +123,7 @@ mod tests {
             group: "site".into(),
             note: note.clone(),
             member: Member { number, id: id.into() },
+            earlier_note: None,
         });
         assert!(old.superseder().is_err());
         note.add(&new.member).and_then(|()| note.add(&old.member)).unwrap();

@@ -321,3 +321,53 @@ fn a_cancel_stands_that_the_database_forgot_before_the_runs_replica_saw_it() {
         eventually("the cancel", || status().contains("cancelled").then_some(()));
     });
 }
+
+/// Leaves the group's notes as they are after a replica of release 0.4.0 has started `id`.
+fn note_as_0_4_0(shared: &Shared, replica: &Service, id: &str) {
+    let listing = ask_store(replica, &format!("?prefix={}%2F.offshoot%2Fgroups-2%2F", shared.prefix), "");
+    let mut keys = listing.split("<Key>").filter_map(|rest| Some(rest.split_once("</Key>")?.0));
+    let entry = keys.find(|key| key.ends_with(id)).unwrap();
+    ask_store(replica, entry, "-X DELETE");
+    shared.database.sql(&format!("UPDATE offshoot.runs SET group_number = NULL WHERE id = '{id}'"));
+    let run = replica.get(&format!("/v1/runs/{id}"));
+    let latest = serde_json::json!({ "id": id, "state": run["state"], "submitted_at": run["submitted_at"] });
+    let note = entry.rsplit_once('/').unwrap().0.replace("groups-2", "groups");
+    ask_store(replica, &note, &format!("-X PUT -H Content-Type:application/json -d '{latest}'"));
+}
+
+fn fail_in_group(replica: &Service) -> String {
+    replica.write("p.flow", r#"treatment main(pass: String) { exec(["test", "-e", pass]) }"#);
+    let pass = format!("pass={}", replica.path("pass").display());
+    let id = replica.command(&["submit", "p.flow", &pass, "--group=site"], 0).0;
+    replica.expect(id.trim(), "failed");
+    id.trim().into()
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_last_run_that_0_4_0_started_in_a_group_gets_another_root() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = fail_in_group(&replica);
+        note_as_0_4_0(&shared, &replica, &id);
+        replica.write("pass", "");
+        replica.command(&["submit", "--resume", &id, "--wait"], 0);
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_is_not_resumed_by_hand_after_0_4_0_has_started_a_later_one() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let old = fail_in_group(&replica);
+        let listing = ask_store(&replica, &format!("?prefix={}%2F.offshoot%2Fgroups-2%2F", shared.prefix), "");
+        let entry = listing.split_once("<Key>").unwrap().1.split_once("</Key>").unwrap().0;
+        let new = fail_in_group(&replica);
+        note_as_0_4_0(&shared, &replica, &new);
+        ask_store(&replica, entry, "-X PUT -H Content-Type:text/plain -d yes");
+        replica.write("pass", "");
+        let said = replica.command(&["resume", &format!("s3://test/{}/{old}", shared.prefix)], 2).1;
+        assert_contains(said, &format!("run {new} of the group"));
+    });
+}

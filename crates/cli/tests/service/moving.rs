@@ -139,3 +139,35 @@ fn a_move_waits_for_an_approval_and_ends_the_turn_of_a_groups_failed_run() {
         second.command(&["submit", "p.flow", "--group=site", "--wait"], 0);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_move_of_an_older_backup_overwrites_no_later_outputs() {
+    with_shared(|shared| {
+        let mut service = Service::new(&[]);
+        let gate = service.gate("cut");
+        let id = submit(&service, &gate, &[], 0);
+        service.expect(&id, "failed");
+        service.await_root_end(&id);
+        service.kill();
+        service.shell("cp -a .offshoot backup; touch cut.pass");
+        service.start(&[]);
+        service.command(&["submit", "--resume", &id, "--wait"], 0);
+        service.kill();
+        shared.start(&mut service, &[]);
+        service.kill();
+
+        // As if the database were lost for a while.
+        shared.database.sql("CREATE TABLE later AS SELECT * FROM offshoot.runs; DELETE FROM offshoot.runs");
+        service.shell("rm -r .offshoot; mv backup .offshoot");
+        shared.start(&mut service, &[]);
+        service.kill();
+        shared.database.sql(
+            "UPDATE offshoot.runs SET (status, message, turn, turns, first_turn) =
+                (SELECT status, message, turn, turns, first_turn FROM later)",
+        );
+        let second = shared.replica(&[]);
+        assert_eq!(submit(&second, &gate, &["--download=got"], 0), "printed");
+        assert_eq!(second.shell("cat got/a got/b"), "one\n4\n");
+    });
+}

@@ -244,3 +244,38 @@ fn neither_the_fence_nor_a_steps_id_is_in_a_key_of_the_cache() {
     }
     assert_eq!(service.starts("a"), 1);
 }
+
+#[test]
+fn again_holds_for_the_first_root_of_a_run_that_was_queued_in_a_backup() {
+    let mut service = Service::new(&["--concurrency=0"]);
+    service.write("p.flow", r#"treatment main() { sh("echo deployed", once: true) | stdout() }"#);
+    let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+    restart(&mut service, &format!("{BACK_UP}; {PUT_FOLDER_BACK}"), &[]);
+    service.expect(&id, "failed");
+    assert_eq!(service.command(&["submit", "--resume", &id, "--again=sh", "--wait"], 0).0, "deployed\n");
+}
+
+/// A restored seal often gets the inode of the one that has just been removed.
+#[test]
+#[ignore = "needs root and bindfs"]
+fn a_restored_seal_with_the_same_inode_shows_on_a_disk_with_no_times_of_birth() {
+    struct Mount(std::path::PathBuf);
+    impl Drop for Mount {
+        fn drop(&mut self) {
+            _ = std::process::Command::new("umount").arg("-l").arg(&self.0).status();
+        }
+    }
+    let mut service = Service::stopped();
+    service.shell("mkdir real .offshoot; bindfs real .offshoot");
+    let _mount = Mount(service.path(".offshoot"));
+    service.start(&["--concurrency=0"]);
+    let id = deploy(&service, "a", &[]);
+    restart(&mut service, BACK_UP, &["--concurrency=0"]);
+    assert_eq!(service.get(&format!("/v1/runs/{id}"))["status"], "queued");
+    service.order(&id, "cancel", 200);
+    service.expect(&id, "cancelled");
+    let put_seal_back = "mv .offshoot/service/seal/* .offshoot/service/seal/$(ls backup/service/seal)";
+    restart(&mut service, &format!("{PUT_QUEUE_BACK}; {put_seal_back}"), &[]);
+    assert_contains(&service.expect(&id, "failed")["message"], "a restored backup");
+    assert_eq!(service.starts("a"), 0);
+}

@@ -8,19 +8,14 @@ use super::database::{Db, values};
 use super::rows::{self, Cancel, Row};
 use crate::model::Run;
 use crate::{Error, Result, ServeOptions, blocking};
-use offshoot_run::group::{Member, Note, Place};
+use offshoot_run::group::{Member, Note, Place, number_at};
 
 /// A condition on the row `candidate`.
 pub const IS_FIRST: &str = "(candidate.group_name IS NULL OR NOT EXISTS (SELECT 1 FROM runs WHERE team = candidate.team
     AND group_name = candidate.group_name AND finished_at IS NULL AND number < candidate.number))";
 const IS_OLDER: &str = "team = ?1 AND group_name = ?2 AND number < ?3";
 
-/// A number is a time in microseconds, so that it rises even after all that recorded the last one has been rolled back.
-pub fn number_at(seconds: f64) -> u64 {
-    (seconds * 1e6).round() as u64
-}
-
-/// It also rises if the clock goes back. `noted` is the latest in the group's note.
+/// It rises even if the clock goes back. `noted` is the latest in the group's note.
 pub fn next_number(db: &dyn Db, team: &str, group: &str, noted: u64, now: f64) -> Result<u64> {
     let sql = "SELECT * FROM runs WHERE team = ?1 AND group_name = ?2 AND superseded_by IS NULL
         ORDER BY number DESC LIMIT 1";
@@ -28,7 +23,7 @@ pub fn next_number(db: &dyn Db, team: &str, group: &str, noted: u64, now: f64) -
     Ok(number_at(now).max(last.max(noted) + 1))
 }
 
-pub fn hash(team: &str, group: &str) -> blake3::Hash {
+fn hash(team: &str, group: &str) -> blake3::Hash {
     blake3::hash(format!("{team}\n{group}").as_bytes())
 }
 
@@ -44,7 +39,9 @@ pub fn local_note(options: &ServeOptions, team: &str, group: &str) -> Note {
 
 pub fn place(options: &ServeOptions, Row { run, group_number, .. }: &Row) -> Option<Place> {
     let (group, member) = (run.group.clone()?, Member { number: *group_number, id: run.id.clone() });
-    Some(Place { note: note(options, &run.team, &group), group, member })
+    let earlier = |prefix| format!("{prefix}/.offshoot/groups/{}", hash(&run.team, &group));
+    let earlier_note = options.shared_state().map(earlier);
+    Some(Place { note: note(options, &run.team, &group), group, member, earlier_note })
 }
 
 pub async fn with_note<T: Send + 'static>(

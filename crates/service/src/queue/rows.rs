@@ -151,7 +151,8 @@ fn read(record: &Record) -> Result<Row> {
         deaths: record.get("deaths")?,
         state: record.get::<Option<String>>("state_url")?.unwrap_or_default(),
     };
-    let group_number = record.get::<Option<u64>>("group_number")?.unwrap_or(groups::number_at(run.submitted_at));
+    let group_number =
+        record.get::<Option<u64>>("group_number")?.unwrap_or(offshoot_run::group::number_at(run.submitted_at));
     Ok(Row {
         run,
         group_number,

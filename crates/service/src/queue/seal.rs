@@ -9,6 +9,7 @@ use super::opening::{set, setting};
 use super::{ID_BYTES, rows};
 use crate::{Error, Result, blocking, random_hex};
 use offshoot_graph::Release;
+use offshoot_os::file_identity;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io;
@@ -29,6 +30,8 @@ struct Noted {
     /// The file still has this name if the service died before it could change that.
     last_name: String,
     identity: String,
+    /// When it got this name, on a disk that has no times of birth, where a copy may be given the same inode.
+    named_ns: Option<i64>,
 }
 
 pub struct Seal {
@@ -59,7 +62,7 @@ impl Seal {
                 rows::mark_restored(db)?;
             }
             let identity = make(&place).map_err(Error::cannot_write("seal the queue"))?;
-            let noted = Noted { name: NEW.into(), last_name: NEW.into(), identity };
+            let noted = Noted { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };
             noted.save(db).map(|()| noted)
         };
         let noted: Noted = database.write(check).await?;
@@ -81,11 +84,15 @@ impl Seal {
         let Some(last_name) = noted.find(&self.folder).filter(|_| self.covered.load(SeqCst) <= turn) else {
             return Ok(());
         };
-        *noted = Noted { name: random_hex(ID_BYTES)?, last_name, identity: noted.identity.clone() };
+        *noted = Noted { name: random_hex(ID_BYTES)?, last_name, identity: noted.identity.clone(), named_ns: None };
         let (saved, Noted { name, last_name, .. }, folder) = (noted.clone(), noted.clone(), self.folder.clone());
         database.write(move |db| saved.save(db)).await?;
-        let rename = move || fs::rename(folder.join(last_name), folder.join(name)).and(offshoot_os::sync_dir(&folder));
-        blocking(move || rename().map_err(Error::cannot_write("seal the queue"))).await?;
+        let rename = move || rename(&folder, &last_name, &name).map_err(Error::cannot_write("seal the queue"));
+        noted.named_ns = blocking(rename).await?;
+        if noted.named_ns.is_some() {
+            let saved = noted.clone();
+            database.write(move |db| saved.save(db)).await?;
+        }
         self.covered.store(asked, SeqCst);
         Ok(())
     }
@@ -94,7 +101,11 @@ impl Seal {
 impl Noted {
     /// The name that the seal has now.
     fn find(&self, folder: &Path) -> Option<String> {
-        let is_seal = |name: &&String| identity(&folder.join(name)).is_ok_and(|found| found == self.identity);
+        let is_seal = |name: &&String| {
+            let path = folder.join(name);
+            let was_named_at = |ns| path.metadata().is_ok_and(|file| file_identity(&file).changed_ns == ns);
+            identity(&path).is_ok_and(|found| found == self.identity) && self.named_ns.is_none_or(was_named_at)
+        };
         [&self.name, &self.last_name].into_iter().find(is_seal).cloned()
     }
 
@@ -127,11 +138,25 @@ fn make(folder: &Path) -> io::Result<String> {
     identity(&folder.join(NEW))
 }
 
+/// Gives its time of change, if it has no time of birth.
+fn rename(folder: &Path, from: &str, to: &str) -> io::Result<Option<i64>> {
+    let path = folder.join(to);
+    fs::rename(folder.join(from), &path).and(offshoot_os::sync_dir(folder))?;
+    let file = path.metadata()?;
+    if born_ns(&file) != 0 {
+        return Ok(None);
+    }
+    File::open(path)?.sync_all().map(|()| Some(file_identity(&file).changed_ns))
+}
+
 /// Its inode, and its time of birth if the disk has those.
 fn identity(path: &Path) -> io::Result<String> {
     let file = path.metadata()?;
-    let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    Ok(format!("{} {}\n", offshoot_os::file_identity(&file).inode, born.as_nanos()))
+    Ok(format!("{} {}\n", file_identity(&file).inode, born_ns(&file)))
+}
+
+fn born_ns(file: &fs::Metadata) -> u128 {
+    file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_nanos()
 }
 
 pub fn remove_that_of_run(data: &Path, id: &str) {

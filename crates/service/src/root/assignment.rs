@@ -123,6 +123,7 @@ impl Assignment {
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(self.edition));
                 (briefing.umask, briefing.locale) = (submission.umask, submission.origin.locale.clone());
                 (briefing.id, briefing.may_have_begun) = (Some(self.id.clone()), site.may_have_begun);
+                briefing.again = self.again.clone();
                 self.add_service_options(&mut command, site).arg(program)
             }
             _ => {

@@ -9,10 +9,8 @@ use crate::queue::{GLANCE_TIME_MAX, Queue, persist};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
 use offshoot_run::Record;
-use offshoot_run::group::{Member, Note, Place};
+use offshoot_run::group::{Note, Place};
 use offshoot_run::term::Term;
-use offshoot_s3::notes;
-use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,11 +19,17 @@ const ASK_PERIOD: Duration = Duration::from_millis(500);
 impl Supervisor {
     /// Returns once the group's earlier runs have no roots and no commands, or this one is being cancelled.
     pub(super) async fn take_turn_in_group(&mut self) {
-        let (queue, team) = (self.queue.clone(), self.row.run.team.clone());
-        let Some(Place { group, note, member }) = groups::place(&queue.options, &self.row) else { return };
+        let queue = self.queue.clone();
+        let Some(place) = groups::place(&queue.options, &self.row) else { return };
+        let Place { note, member, .. } = place.clone();
+        let read_earlier = || {
+            let place = place.clone();
+            with_note(&note, move |_| place.last_of_earlier_release())
+        };
         let read = async {
             let mut members = persist(|| with_note(&note, Note::members)).await;
-            let of_earlier_release = persist(|| last_of_earlier_release(&queue, &team, &group)).await;
+            // If that is this run, it still needs an entry.
+            let of_earlier_release = persist(read_earlier).await.filter(|last| last.id != member.id);
             members.extend(of_earlier_release.filter(|last| members.iter().all(|it| it < last)));
             members
         };
@@ -134,18 +138,4 @@ async fn on_state<T: Send + 'static>(state: &str, call: fn(&str) -> Result<T>) -
         blocking(move || call(&state))
     })
     .await
-}
-
-/// Replicas of release 0.4.0 noted only the run that had started last.
-async fn last_of_earlier_release(queue: &Queue, team: &str, group: &str) -> Result<Option<Member>> {
-    #[derive(Deserialize)]
-    struct Latest {
-        id: String,
-        submitted_at: f64,
-    }
-    let Some(prefix) = queue.options.shared_state() else { return Ok(None) };
-    let note = Note(format!("{prefix}/.offshoot/groups/{}", groups::hash(team, group)));
-    let json = with_note(&note, |note| notes::read(&note.0).map_err(std::io::Error::other)).await?;
-    let latest = json.and_then(|json| serde_json::from_slice::<Latest>(&json).ok());
-    Ok(latest.map(|Latest { id, submitted_at }| Member { number: groups::number_at(submitted_at), id }))
 }
