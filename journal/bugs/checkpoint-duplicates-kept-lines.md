@@ -14,3 +14,5 @@ Status: fixed
   `a_kept_file_that_is_rewritten_all_the_time_lets_checkpoints_be_saved` (crates/cli/tests/runs/attempts/checkpoints.rs).
 - **Cost:** Those copies at each checkpoint, in up to a quarter of the scratch disk's spare room. Speed not measured. The
   command doesn't wait, so a line appended between the rename and the copy is still saved, as the manual says.
+
+[The rule for checkpoints](../rule-checkpoints.md) has since replaced that fix and its test.

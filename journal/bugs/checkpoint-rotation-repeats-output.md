@@ -11,3 +11,5 @@ Status: fixed
 - **Test:** `a_second_name_keeps_the_first_place_in_the_output`, `a_checkpoint_comes_back_under_its_second_name`
   (crates/cli/tests/runs/attempts/checkpoints.rs).
 - **Cost:** Removals from the matches' folders are reported to the engine too.
+
+[The rule for checkpoints](../rule-checkpoints.md) has since replaced that fix and its test.

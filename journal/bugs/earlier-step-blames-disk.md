@@ -10,3 +10,5 @@ Status: fixed
   still counts.
 - **Test.** `what_a_passed_step_has_printed_does_not_blame_the_disk`, in `crates/commands`.
 - **Cost.** None known. Time was not measured.
+
+[The rule for how a command ends](../rule-command-ends.md) has since replaced that fix and its test.

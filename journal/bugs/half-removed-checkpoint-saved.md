@@ -10,3 +10,5 @@ Status: fixed
   parent's.
 - **Test:** `what_has_changed_before_a_late_engine_looks_is_passed_over` (crates/checkpoints/tests/round_trip.rs).
 - **Cost:** A folder that gets another file just after its rename is now never saved.
+
+[The rule for checkpoints](../rule-checkpoints.md) has since replaced that fix and its test.

@@ -9,3 +9,5 @@ Status: fixed
 - **Fix.** One that is still in the command's session fails the step.
 - **Test.** `a_reader_fails_the_command_if_it_is_still_at_work_or_in_the_session`, in `crates/commands`.
 - **Cost.** A daemon that inherits a pipe needs `setsid` or `</dev/null`.
+
+[The rule for how a command ends](../rule-command-ends.md) has since replaced that fix and its test.

@@ -1,6 +1,6 @@
 # killed-producer-ends-stdin
 
-Status: fixed
+Status: contract
 
 - **Found by** a model.
 - **How it showed.** The producer of `stdin()` is killed a second before the root. Nothing was acknowledged, yet `resume`

@@ -9,3 +9,5 @@ Status: fixed
   Other forms remain: [indirectly-killed-server-fails](indirectly-killed-server-fails.md).
 - **Test:** `a_substitution_that_the_script_goes_on_to_kill_is_not_waited_for` (crates/commands/src/script/tests.rs).
 - **Cost:** As with any job, a failure of such a substitution is heard only while the script runs.
+
+[The rule for scripts](../rule-scripts.md) has since replaced that fix and its test.

@@ -10,3 +10,5 @@ Status: fixed
   its arguments. Until then `resume` needs them, and a service needs its submission for a rerun.
 - **Test.** `checks/cases/login-url-kept-in-state`, and `only_the_logins_and_queries_of_web_addresses_go`.
 - **Cost.** One compaction at the end of such a run. Not timed.
+
+[The rule for secrets](../rule-secrets.md) has since replaced that fix and the second test.

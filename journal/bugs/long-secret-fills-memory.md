@@ -9,3 +9,5 @@ Status: fixed
 - **Fix:** It looks for the first 16 bytes of each form, and compares the rest. The same runs take 99 MB and 0.3 s.
 - **Test:** `a_long_secret_needs_no_large_searcher` (crates/storage/src/sightings.rs).
 - **Cost:** None.
+
+[The rule for secrets](../rule-secrets.md) has since replaced that fix and its test.

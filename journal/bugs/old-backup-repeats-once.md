@@ -12,3 +12,5 @@ Status: fixed
   (crates/storage/tests/local/copies.rs).
 - **Cost:** Such a run needs `--again` too if it was moved to another file system, if its `lock` was removed, or if its disk's
   clock is over a second ahead. Where files have no time of birth, a new owner or mode does that as well.
+
+[The rule for restores](../rule-restores.md) has since replaced that fix and its test.

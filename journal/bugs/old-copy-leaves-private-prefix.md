@@ -9,3 +9,5 @@ Status: fixed
 - **Fix:** It lies beside its object. `old-copy-escapes-policy-by-name` is left.
 - **Test:** `the_copy_of_a_replaced_object_stays_in_that_objects_folder` (crates/storage/tests/remote/proofs.rs).
 - **Cost:** A success lists each folder that has a copy.
+
+[The rule for stores](../rule-stores.md) has since replaced that fix and its test.

@@ -10,3 +10,5 @@ Status: fixed
   the newest wait. `short-lived-checkpoints-unsaved` is left.
 - **Test:** `a_folder_that_has_rested_is_taken_without_a_pause` (crates/checkpoints/tests/round_trip.rs).
 - **Cost:** None known.
+
+[The rule for checkpoints](../rule-checkpoints.md) has since replaced that fix and its test.

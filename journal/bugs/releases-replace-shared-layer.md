@@ -9,3 +9,5 @@ Status: fixed
 - **Fix.** Seals are as they were. If 0.3.0 has left a layer ambiguous, that copy stays, and another is unpacked beside it.
 - **Test.** `an_ambiguous_layer_of_an_earlier_release_is_neither_used_nor_taken_from_it` (crates/cli/tests/images/store.rs).
 - **Cost.** Such a layer is on the disk twice. An engine lists the folders of a layer that 0.3.0 has unpacked once more.
+
+[The rule for older releases](../rule-older-releases.md) has since replaced that fix and its test.

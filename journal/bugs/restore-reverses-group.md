@@ -12,3 +12,5 @@ Status: fixed
 - **Test:** `a_forgotten_run_neither_follows_nor_supersedes_a_later_one`
   (crates/cli/tests/service/forgotten.rs).
 - **Cost:** One more write to the bucket for each run in a group.
+
+Since [the rule for restores](../rule-restores.md), a forgotten run doesn't come back, and its key is refused.

@@ -16,3 +16,5 @@ could under its first name. `--token-file -` has no such gap.
 **Test.** `a_token_file_that_is_replaced_is_covered_again`, in `crates/cli/tests/orchestrator.rs`.
 
 **Cost.** A thread, and 20 `stat` calls a second.
+
+[The rule for secrets](../rule-secrets.md) has since replaced that fix and its test.

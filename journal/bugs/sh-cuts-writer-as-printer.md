@@ -9,3 +9,5 @@ Status: fixed
 - **Fix.** `tar`, the compressors, `dd`, `sort`, `shuf`, `uniq`, `xxd` and `sed` are judged by their options and operands.
 - **Test.** `a_program_that_is_told_to_write_a_file_or_to_judge_is_no_printer`, in `crates/commands/src/script/tests.rs`.
 - **Cost.** None.
+
+[The rule for scripts](../rule-scripts.md) has since replaced that fix and its test.

@@ -15,3 +15,5 @@ signals is still missed. Passing signals on was rejected, since SIGKILL and SIGS
 **Test.** Cases in `script::tests::all_else_is_as_in_plain_bash`, in `crates/commands`.
 
 **Cost.** In such a script, `wait` for a job that lost a reader gives 141, as in bash. Speed not measured.
+
+Since [the rule for scripts](../rule-scripts.md), the compiler refuses such a script.

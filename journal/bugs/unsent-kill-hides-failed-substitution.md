@@ -8,3 +8,5 @@ Status: fixed
 - **Fix:** Only a `kill` that ends it and that the same list of commands is sure to reach counts, or one in the last `EXIT` trap.
 - **Test:** `a_substitution_that_may_escape_its_kill_is_waited_for` (crates/commands/src/script/tests.rs).
 - **Cost:** [indirectly-killed-server-fails](indirectly-killed-server-fails.md).
+
+[The rule for scripts](../rule-scripts.md) has since replaced that fix and its test.

@@ -9,3 +9,5 @@ Status: fixed
 - **Fix.** The assignment must start a command, and have another substitution or another word after it.
 - **Test.** `only_a_substitution_in_an_assignment_that_goes_on_has_changed`, in `crates/run/src/changes.rs`.
 - **Cost.** None.
+
+[The rule for older releases](../rule-older-releases.md) has since replaced that fix and its test.
