@@ -42,3 +42,13 @@ that old code hadn't recorded. They would also have had to survive eleven other 
 Most stored runs of builds are refused: anything with `after`, `keep`, a pipeline in a script, or one command piped into another. So the
 upgrade check draws from fewer programs, and none that resumes has `s3://` outputs. On a busy machine, 80 runs from each of five
 releases broke no claim. Of each 80, 16 to 19 were refused and finished by their own release. Each machine pulls its images once more.
+
+## Tried independently
+
+- **States.** 72 from four releases: three programs, locally and in a bucket, that had succeeded, failed or been killed. `status` and `logs` opened
+  each. Each went on rightly, or was refused with the same bytes left and was finished by its release. No `once` command ran twice. Two failed
+  runs of the first 0.1.0 did the same.
+- **Services** of 0.4.0 and 0.3.0 on SQLite and PostgreSQL, and of 0.2.0 on SQLite, with uploads, secrets and succeeded, failed, killed, queued and
+  (from 0.3.0) waiting runs. The list, logs, downloads, a repeated key and a rerun worked, and `--releases` finished every refused run.
+- **The table** missed [a computed `check`](bugs/old-run-with-computed-check-goes-on.md). By reading, it also has no row for the narrower
+  modes of files with an ACL that can't be read, so a run that is resumed on Windows, macOS or SMB may save both kinds.

@@ -35,3 +35,19 @@ Gone are `sightings.rs` with its search of every record and stored stream, `secr
 
 `offshoot host --token-file token` no longer starts as root, which a dozen of our own checks had to learn. A success that read a signed URL can't be reused. A run with secrets makes a file in the user's settings. Files that are read on Windows
 or from an SMB share lose their group's and others' rights. The ACLs of macOS, Windows and SMB were tried on none of those systems.
+
+## Tried independently
+
+On a release build and a busy machine, with states, `pg_dump`s, buckets, logs and events searched for plain, hex, UTF-16, JSON-array and base64 forms.
+
+- **Held.** A secret in gzip and wrapped base64 stayed masked through two changes: locally, in a bucket, and on two replicas with a lost,
+  restored and replaced key. A lost, empty or unreadable key, or no home, refused only a changed secret. Eight runs that made the key at once could all be
+  renewed. The key has mode 600. The token's refusal came for a shared folder and a link, and both ways out worked.
+- **Mended.** A success kept a signed URL [in a failed command's folder](bugs/failed-command-outlasts-success.md), or [if a `try` found it
+  missing](bugs/missing-signed-url-kept-in-state.md).
+- **Open.** [Another machine keeps its failed commands](bugs/other-replica-keeps-failed-command.md).
+- **Now in the manual.** A `cancel` with no key and a changed secret runs `finally`, which showed the old value from one of the run's outputs. To refuse
+  would leave the clean-up undone for good. A `resume` elsewhere takes that machine's key. A URL that goes from a file to `curl` stays in the journal. A token's
+  folder that is replaced whole isn't covered. Parameters that 0.4.0 stores after a return to it stay plain.
+- **The cipher,** by reading: nonces are random, keys are derived apart for each use, and the run's id is authenticated. A submission's
+  `digest` is a plain hash with its parameters in it, so a copy of the database allows guesses at a short one.

@@ -56,7 +56,7 @@ _CHANGED_AFTER = {
         "`keep`, `keep_optional` or `emit`": [r"\b(keep|keep_optional|emit):"],
         "secrets": [r"\bSecret\b"],
         "`repeatable`": [r"\brepeatable:"],
-        "`check: false`": [r"\bcheck:", "false"],
+        "`check: false`": [r"\bcheck:(?!\s*(true\b|\[))"],
         "a command's input beside another command or `fail`": [
             rf"\|\s*{_COMMAND}|\b(stdin|pipes):",
             rf"{_TWO_COMMANDS}|\bfail\(|\btreatment .*\btreatment ",

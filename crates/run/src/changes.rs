@@ -130,11 +130,7 @@ const CHANGES: &[Change] = &[
         what: "`repeatable`",
         is_used: |run| run.has_option(&[Repeatable]) || run.has_argument("repeatable"),
     },
-    Change {
-        since: V0_5,
-        what: "`check: false`",
-        is_used: |run| run.has_option(&[CommandOption::Check]) && run.mentions(&["false"]),
-    },
+    Change { since: V0_5, what: "`check: false`", is_used: |run| run.commands().any(may_accept_any_status) },
     // Such a command may have passed although its input went on to fail, and now waits for that input's end.
     Change {
         since: V0_5,
@@ -265,6 +261,11 @@ fn is_hand_off(op: &Op) -> bool {
     matches!(op, Op::Scope { place, .. } if *place != offshoot_graph::Place::Here)
 }
 
+fn may_accept_any_status(command: &Command) -> bool {
+    let is_checked = |check: &Expr| matches!(check, Expr::List(_) | Expr::Const(Value::Bool(true) | Value::List(_)));
+    !command.options.get(&CommandOption::Check).is_none_or(is_checked)
+}
+
 /// It doesn't parse the script, so a sign in a quoted text counts too.
 fn may_hide_failure(script: &str) -> bool {
     let plain = ["||", "&&", ">&", "<&", "&>"].iter().fold(script.to_owned(), |text, sign| text.replace(sign, " "));
@@ -339,18 +340,31 @@ fn has_unused_part(run: &Usage) -> bool {
 mod tests {
     use super::*;
 
+    fn refusal_of(text: &str, edition: &str, calls_own_treatments: bool) -> Option<String> {
+        let sources = serde_json::json!({ "main": "p", "files": { "p": text }, "edition": edition });
+        let record = serde_json::json!({
+            "id": "", "sources": sources, "arguments": [], "options": {}, "working_directory": "/",
+        });
+        let record: Record = serde_json::from_value(record).unwrap();
+        let program = record.sources.compile(&Default::default()).unwrap();
+        record.check_unchanged(&program, None, calls_own_treatments).err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_command_that_may_be_unchecked_is_refused_however_that_is_written() {
+        let refusal = |check: &str| {
+            let text = format!(r#"treatment main(lenient: Bool) {{ exec(["make"], check: {check}) }}"#);
+            refusal_of(&text, "0.4.0", false)
+        };
+        for check in ["false", "!lenient"] {
+            assert!(refusal(check).is_some_and(|it| it.contains("`check: false`")), "{check}");
+        }
+        assert_eq!([refusal("true"), refusal("[0, 1]")], [None, None]);
+    }
+
     #[test]
     fn treatments_written_in_rust_go_on_only_where_their_version_is_recorded() {
-        let refusal = |edition: &str, calls_own_treatments| {
-            let sources =
-                serde_json::json!({ "main": "p", "files": { "p": "treatment main() {}" }, "edition": edition });
-            let record = serde_json::json!({
-                "id": "", "sources": sources, "arguments": [], "options": {}, "working_directory": "/",
-            });
-            let record: Record = serde_json::from_value(record).unwrap();
-            let program = record.sources.compile(&Default::default()).unwrap();
-            record.check_unchanged(&program, None, calls_own_treatments).err().map(|error| error.to_string())
-        };
+        let refusal = |edition, calls_own_treatments| refusal_of("treatment main() {}", edition, calls_own_treatments);
         assert!(refusal("0.3.0", true).unwrap().contains("treatments written in Rust"));
         assert_eq!([refusal("0.3.0", false), refusal("0.4.0", true)], [None, None]);
     }

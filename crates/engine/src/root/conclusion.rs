@@ -5,13 +5,19 @@
 
 use offshoot_core::Outcome;
 use offshoot_run::Record;
+use offshoot_run::folder::FAILED;
 use offshoot_storage::Store;
+use std::path::Path;
 
 /// No record of the core's starts like this.
 const MARK: &[u8] = b"\x7fconcluded ";
 
 /// It takes one step, so a later root finds either all of the run's work or its success.
-pub fn replace_records(store: &Store, success: &Outcome) {
+/// What failed commands have left in the `local` folder goes first, since it has their arguments and inputs.
+pub fn replace_records(store: &Store, local: &Path, success: &Outcome) {
+    if let Err(error) = offshoot_filetree::remove_tree(&local.join(FAILED)) {
+        crate::warn(format!("cannot remove the failed commands' folders from the run's state: {error}"));
+    }
     let record = [MARK, &serde_json::to_vec(success).expect("an outcome is plain data")].concat();
     if let Err(fault) = store.conclude(&record, remove_arguments) {
         let why = offshoot_storage::Error::from(fault);

@@ -369,7 +369,7 @@ impl Live {
             crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
         if outcome.status == Status::Succeeded && is_confidential {
-            super::conclusion::replace_records(&root.store, &outcome);
+            super::conclusion::replace_records(&root.store, &root.state, &outcome);
         }
         if outcome.status == Status::Succeeded
             && let Err(error) =

@@ -44,8 +44,8 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
         Location::Web(url) if !is_glob => {
             let (name, known_as) = (web::name_of(url), reqwest::Url::parse(url).map_or(url.into(), String::from));
             let is_missing = web::is_absent(url, &name, &start)?;
-            if is_missing && name == known_as {
-                wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: true }))?;
+            if is_missing {
+                wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
             }
             let message = format!("can't read `{name}`: the server has no such page");
             (name, Some(key_of(&known_as)), is_missing, message)

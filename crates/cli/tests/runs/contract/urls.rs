@@ -17,7 +17,7 @@ fn serve(page: &Page) -> String {
             let head: Vec<_> =
                 BufReader::new(&socket).lines().map_while(Result::ok).take_while(|it| !it.is_empty()).collect();
             let status = match head.first().and_then(|line| line.split(' ').nth(1)) {
-                Some("/none") => 404,
+                Some(path) if path.starts_with("/none") => 404,
                 Some("/private") => 403,
                 _ => 200,
             };
@@ -85,4 +85,31 @@ fn a_secret_url_is_stored_nowhere_and_may_be_renewed() {
     assert_eq!([folder.text("first"), folder.text("second")], ["text", "text"]);
     let holders = folder.command("grep").args(["-rl", "hunter2", "."]).output().unwrap().stdout;
     assert_eq!(String::from_utf8_lossy(&holders), "./url\n");
+}
+
+fn assert_no_signature_in(folder: &Folder, state: &str) {
+    let found = folder.command("grep").args(["-rl", "hunter2", state]).output().unwrap();
+    assert_eq!((found.status.code(), &*String::from_utf8_lossy(&found.stdout)), (Some(1), ""));
+}
+
+#[test]
+fn a_success_forgets_a_signed_url_that_a_try_found_missing() {
+    let (folder, url) = (Folder::new(), serve(&Page::new(("etag: \"1\"".into(), "text".into()).into())));
+    let program = r#"treatment main(site: String, signature: String) {
+        let got = try { read("{site}/none?signature={signature}") | sha256() }
+        (if got.ok { "found" } else { "caught" }) | bytes() | write("out")
+    }"#;
+    let state = folder.start(program, &format!("site={url} signature=hunter2")).succeeds().state;
+    assert_eq!(folder.text("out"), "caught");
+    assert_no_signature_in(&folder, &state);
+}
+
+#[test]
+fn a_success_forgets_the_signed_url_of_a_command_that_had_failed() {
+    let folder = Folder::new();
+    let program = r#"treatment main(url: String) { exec(["sh", "-c", "test $(tally fetch) = 2", url]) }"#;
+    let state = folder.start(program, "url=https://host/file?signature=hunter2").ends("failed").state;
+    assert!(folder.text(&format!("{state}/commands.failed/1/surroundings.json")).contains("hunter2"));
+    folder.resume(&state, "").succeeds();
+    assert_no_signature_in(&folder, &state);
 }
