@@ -24,7 +24,7 @@ FIELDS = {
 # The command at fault in deploy.flow and liar.flow.
 WORK = "work/sh"
 OUT_OF_REACH = "the run's state couldn't be reached for a whole --lease"
-# How long a question to the store may have been under way when that was paused.
+# How long a question to the store may have been under way when that went away.
 _ASKING_SLACK_SECONDS = 0.5
 # Time for a root to start, notice and shut down on a loaded machine.
 ENDING_SLACK_SECONDS = 3.0
@@ -34,6 +34,8 @@ STORING_SLACK_SECONDS = 1.0
 _HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
 # And these, if the run needs object storage.
 _STORAGE_HALTS = STORE_FAULTS | {"root_destroyed", "root_cut_off", "root_cut_off_briefly"}
+# These keep the store's answers from the root.
+_STORE_ABSENCES = (STORE_FAULTS - {"store_split"}) | {"root_cut_off", "root_cut_off_briefly"}
 _BOOT_SECONDS = 2.0
 
 
@@ -166,7 +168,7 @@ def _allowed_exits(history: History, index: int) -> set[int]:
 
 
 def _state_was_out_of_reach(history: History, root: Root) -> bool:
-    """Whether a root that no service would replace blames its state's store, and that was paused for over a lease."""
+    """Whether a root that no service would replace blames its state's store, and had none for over a lease."""
     finish, lease = _finish(history, root), history.settings.lease
     if history.served or STATE_IN_BUCKET not in history.traits or OUT_OF_REACH not in (finish.get("message") or ""):
         return False
@@ -175,7 +177,7 @@ def _state_was_out_of_reach(history: History, root: Root) -> bool:
     return any(
         pause.until - max(pause.time, root.started) > lease
         and pause.time + soonest < finish["time"] < pause.until + latest
-        for pause in history.faults_of(frozenset({"store_paused"}))
+        for pause in history.faults_of(_STORE_ABSENCES)
     )
 
 

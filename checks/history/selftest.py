@@ -160,9 +160,9 @@ def _cancel_while(history: History, kind: str, until: float) -> None:
     history.faults += [Fault("cancel", 0.5, 0, 0.5), Fault(kind, 1, 0, until, machine="a")]
 
 
-def _lose_touch(history: History, paused: float = 7, leases: float = 1.1) -> None:
+def _lose_touch(history: History, paused: float = 7, leases: float = 1.1, kind: str = "store_paused") -> None:
     history.traits.append("state_in_bucket")
-    history.faults.append(Fault("store_paused", paused, 0, paused + leases * history.settings.lease, machine="a"))
+    history.faults.append(Fault(kind, paused, 0, paused + leases * history.settings.lease, machine="a"))
     _end(history, 1, status="failed", message=OUT_OF_REACH)
     history.statuses = []
 
@@ -322,6 +322,7 @@ _NEAR_MISSES: list[Edits] = [
     [lambda h: _restart_on_orphan(h, 7.8)],
     [_cancel_late],
     [_lose_touch],
+    [lambda h: _lose_touch(h, kind="root_store_split")],
     [lambda h: _cancel_while(h, "store_paused", 2.5)],
     [lambda h: _cancel_while(h, "freeze_service", 4)],
     [_lose_empty_file, lambda h: _strike(h, "root_power_loss")],
@@ -408,6 +409,8 @@ _DOCTORINGS: list[tuple[str, Edits]] = [
     ("survives", [_lose_touch, lambda h: h.traits.remove("state_in_bucket")]),
     ("survives", [_lose_touch, lambda h: _end(h, 1, message="cannot write an object")]),
     ("survives", [_lose_touch, _serve]),
+    ("survives", [lambda h: _lose_touch(h, kind="store_split")]),
+    ("survives", [lambda h: _lose_touch(h, leases=0.9, kind="root_store_split")]),
     ("deadline_kept", [lambda h: _starve(h, 1, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 20, "work")]),
     ("deadline_kept", [lambda h: _starve(h, 8, "")]),

@@ -154,7 +154,9 @@ def _add_split(run: Run, pair: list[Log], outage: Outage) -> None:
         return
     hosts = [log for log in pair if log.role == site.HOST]
     touches = all(_engines_on(run, host, outage.time) for host in hosts)
-    if daemons := sorted(roles & {site.STORE, site.ORCHESTRATOR}):
+    if roles == {"root", site.STORE}:
+        _add(run, "root_store_split", outage.time, outage.until, pair[0], touches)
+    elif daemons := sorted(roles & {site.STORE, site.ORCHESTRATOR}):
         _add(run, f"{daemons[-1]}_split", outage.time, outage.until, pair[0], touches)
     elif roles == {"root", site.HOST} and _ends_leases(run, outage):
         children = {start["engine"] for start in run.history.events("engine_started") if start["depth"] == 1}
