@@ -112,3 +112,21 @@ So the two tests of the busy tree plant their load, and run when no others do.
 
 One more thread in each engine. An engine with children sends the root 8 vouches a lease. A deep one asks 8 times where it asked 4,
 vouches as often, and gets 8 to 24 grants from the root. No speed was measured.
+
+## Tried independently
+
+A chain of six levels ran on six hosts, each a network namespace, with `--lease 4s`. A command at each level noted the time every 0.1 s or
+0.02 s. The build was b68a742c, and the load 60 to 160. In all 28 runs the output was right, and no work was redone before every command
+that was cut off had stopped.
+
+| Fault | Runs | The latest stop |
+|---|---|---|
+| A cut between a parent and its child at depth 2 to 6, either way or both, while both still reach the root | 12 | 3.94 s |
+| An engine at depth 1 to 5 is killed or stopped. In three runs, one below it is also cut off or stopped | 8 | 3.67 s |
+| The root is killed, or is taken over while it runs, is stopped, or is about to wake | 8 | 3.93 s |
+
+A cut alone lost nothing in three more runs, since engines are then joined through the root. So for the 12, the two hosts were also kept from
+making new connections to it. With a freezer, a command may be thawed 0.6 s after it was frozen. A first judge, which looked for a gap of 1 s,
+took that for no stop in four runs, so those faults were repeated with the finer notes.
+
+The busy tree's program, unpinned, lost no engine in 3 runs beside a load of 150 to 200. Nor did it on 0.4.0, at 110 to 205.
