@@ -72,5 +72,7 @@ On real processes and a busy machine, with 0.4.0 as the control.
   keeps its old `superseded_by`, which only shows, since a moved run can't be resumed.
 - **Step ids** of 18 steps, in nested `each`es and a recursion, stayed distinct and the same through retries, three killed engines, a killed root and a resume.
   Those of `finally` are new under each root, as its steps are.
-- **`unsealed-restore-repeats-once`:** a state of 0.1.0 that was copied over itself deployed twice under 0.4.0. Now it is refused.
+- **`unsealed-restore-repeats-once`:** a state of 0.1.0 that was copied over itself deployed twice under 0.4.0. Now it is refused. Its test fails
+  if a missing seal is let pass.
 - The first [`--again` after a restore](bugs/restored-run-ignores-first-again.md) was dropped.
+- No test of moves failed without `has_gone_on`, which guards against `second-move-overwrites-state`. `the_move_of_an_older_backup_overwrites_no_later_outputs` does.
