@@ -45,9 +45,11 @@ On a release build and a busy machine, with states, `pg_dump`s, buckets, logs an
   renewed. The key has mode 600. The token's refusal came for a shared folder and a link, and both ways out worked.
 - **Mended.** A success kept a signed URL [in a failed command's folder](bugs/failed-command-outlasts-success.md), or [if a `try` found it
   missing](bugs/missing-signed-url-kept-in-state.md).
-- **Open.** [Another machine keeps its failed commands](bugs/other-replica-keeps-failed-command.md).
-- **Now in the manual.** A `cancel` with no key and a changed secret runs `finally`, which showed the old value from one of the run's outputs. To refuse
-  would leave the clean-up undone for good. A `resume` elsewhere takes that machine's key. A URL that goes from a file to `curl` stays in the journal. A token's
-  folder that is replaced whole isn't covered. Parameters that 0.4.0 stores after a return to it stay plain.
-- **The cipher,** by reading: nonces are random, keys are derived apart for each use, and the run's id is authenticated. A submission's
-  `digest` is a plain hash with its parameters in it, so a copy of the database allows guesses at a short one.
+- **Also found,** each with its status in its entry: [another machine's failed commands](bugs/other-replica-keeps-failed-command.md),
+  [an escaped URL](bugs/escaped-signed-url-kept-in-state.md), [a `cancel` with no key](bugs/keyless-cancel-shows-old-secret.md),
+  [a replaced token folder](bugs/replaced-token-folder-uncovered.md), [a return to 0.4.0](bugs/parameters-plain-after-going-back.md),
+  [a submission's digest](bugs/digest-allows-guessing-parameters.md) and [an old run's modes](bugs/old-run-keeps-wide-modes.md).
+- **No bug.** A signed URL that goes from a file to `curl` stays in the journal. It was no argument, and Offshoot never fetched it, so only a
+  search of data could tell it from other text, and the rule forbids that. A `Secret` or `read` says where it came from. A `resume` elsewhere
+  takes that machine's key, as the manual says.
+- **The cipher,** by reading: nonces are random, keys are derived apart for each use, and the run's id is authenticated.
