@@ -130,16 +130,12 @@ fn as_many_files_as_memory_allows_come_back_within_it() {
     }
 }
 
-#[test]
-#[ignore = "needs root"]
-fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
+/// 200 MiB of `input` are fed to a step that waits, whose disk has less room than that.
+fn leaves_room_while_it_waits(disk_mib: usize, input: &str) {
     isolated(|namespace, folder| {
-        // The run is over its limit as soon as less than the reserve of 1 GiB is free.
-        namespace.mount_small_disk(folder, "disk", 1024 + 64);
-        let program = r#"treatment main() {
-            sh('''head -c 200M /dev/zero''', repeatable: true) | sh('''hold go; wc -c''', same_path: true, repeatable: true) | stdout()
-        }"#;
-        folder.write("p.flow", program);
+        namespace.mount_small_disk(folder, "disk", disk_mib);
+        let step = "sh('''hold go; wc -c''', same_path: true, repeatable: true)";
+        folder.write("p.flow", format!("treatment main() {{ {input} | {step} | stdout() }}"));
         let mut first = folder.start_file("p.flow", "");
         first.until_held("go", 1);
         let second = folder.start_file("p.flow", "--scratch disk/scratch --spool 16MiB");
@@ -150,6 +146,19 @@ fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
             assert_eq!((ended.status.as_str(), ended.text()), ("succeeded", "209715200\n"));
         }
     });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_step_that_waits_for_its_path_leaves_room_on_the_disk() {
+    // The run is over its limit as soon as less than the reserve of 1 GiB is free.
+    leaves_room_while_it_waits(1024 + 64, "sh('''head -c 200M /dev/zero''', repeatable: true)");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_step_that_waits_for_its_path_leaves_room_on_a_disk_without_its_reserve() {
+    leaves_room_while_it_waits(64, "random_bytes(200MiB, 1)");
 }
 
 #[test]
