@@ -67,3 +67,7 @@ By a model that hadn't written it, on a busy machine. Twenty-four scripts with d
   No real network card, Docker or `iptables` was tried.
 - [endless-command-waits-for-status](bugs/endless-command-waits-for-status.md). The minute also fails a sound, long command on such a disk, which can give a `timeout`.
 - [endless-holder-never-fails](bugs/endless-holder-never-fails.md).
+
+Another model then tried those mends. Through `dup`, 800 MiB each way came whole from two neighbours while other sandboxes started, as did resets, refusals, and twelve transfers with 2% of the answers dropped. The machine's
+loopback and a link-local server stayed closed, and the machine routed for nobody, also after a flush. Two things were found: [busy-process-spends-holders-grace](bugs/busy-process-spends-holders-grace.md), and
+[sandbox-loses-jumbo-datagram](bugs/sandbox-loses-jumbo-datagram.md).

@@ -85,3 +85,6 @@ Two things broke the rule, and were mended:
   name from the bucket's top is now looked for in its folder's listing. That is one request for each name, or one listing of a folder with over 32.
 
 `chunks` and `mounted` fetch ranges, for which a store has no checksum, so they are outside the rule. A damaged range did reach a command through `mounted`.
+
+Another model then tried both mends. Twenty downloads of 30 MB from MinIO, with MD5, CRC32, SHA-1, SHA-256 or no checksum, each lost two roots, and came whole with no talk of damage. On MinIO and SeaweedFS the listing failed no sound run:
+21 odd names, 1,300 single objects, 300 folders, and listings that a relay denied wholly or outside one prefix.

@@ -69,9 +69,10 @@ impl WritingJobs {
     }
 
     /// Whether they may be waiting for the rest of the program. One that prints without end always is, so that excuses them
-    /// only until they have worked for a whole grace period.
+    /// only until those that lead to an output have worked for a whole grace period.
     pub fn are_held_up(&mut self, survivors: &[Survivor], now: Duration, grace: Duration) -> bool {
-        let used: Duration = survivors.iter().map(|it| it.cpu_time).sum();
+        let writers = writers_behind(self.outputs.iter().map(|it| it.identity).collect(), survivors);
+        let used: Duration = writers.iter().map(|it| it.cpu_time).sum();
         if let Some((then, used_then)) = self.last_look.replace((now, used)) {
             self.worked += used.saturating_sub(used_then).min(now.saturating_sub(then));
         }
@@ -82,15 +83,8 @@ impl WritingJobs {
     /// If an output is still open, who keeps it so: the first of the line of processes that leads to it.
     fn holder(&self, survivors: &[Survivor]) -> Option<CutOff> {
         let output = self.outputs.iter().find(|it| it.watch.has_writer())?;
-        let (mut pipes, mut seen, mut program) = (vec![output.identity], BTreeSet::new(), None);
-        loop {
-            let writes = |it: &&Survivor| it.writes.iter().any(|pipe| pipes.contains(pipe)) && seen.insert(it.pid);
-            let writers = Vec::from_iter(survivors.iter().filter(writes));
-            let Some(last) = writers.last() else {
-                return Some(CutOff::Holder { program, output: output.name.into() });
-            };
-            (program, pipes) = (Some(last.name.clone()), writers.iter().flat_map(|it| it.reads.clone()).collect());
-        }
+        let program = writers_behind(vec![output.identity], survivors).last().map(|it| it.name.clone());
+        Some(CutOff::Holder { program, output: output.name.into() })
     }
 
     /// `None` if no job is awaited.
@@ -145,6 +139,18 @@ impl WritingJobs {
         let mut matches = inside.filter(|path| globs.iter().any(|glob| glob.matches(path_bytes(path))));
         matches.find(|path| self.work.join(path).exists()).map(PathBuf::from)
     }
+}
+
+/// Those that write these pipes, then those that write what they read, and so on.
+fn writers_behind(mut pipes: Vec<u64>, survivors: &[Survivor]) -> Vec<&Survivor> {
+    let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
+    while !pipes.is_empty() {
+        let writes = |it: &&Survivor| it.writes.iter().any(|pipe| pipes.contains(pipe)) && seen.insert(it.pid);
+        let writers = Vec::from_iter(survivors.iter().filter(writes));
+        pipes = writers.iter().flat_map(|it| it.reads.clone()).collect();
+        all.extend(writers);
+    }
+    all
 }
 
 /// What a killed heartbeat or watchdog leaves. It writes nothing, and no parent goes on after it.

@@ -140,6 +140,17 @@ fn a_background_job_finishes_what_it_prints() {
 }
 
 #[test]
+fn a_job_that_waits_for_its_reader_is_not_charged_for_a_busy_process_beside_it() {
+    let (bench, (_dir, notes)) = (Bench::with_grace(Duration::from_secs(2)), notes());
+    let busy = "import time\nwhile time.process_time() < 4.5: pass\nprint()";
+    let text = format!("python3 -c '{busy}' > $NOTES/worked & head -c 8M /dev/zero &");
+    bench.runner.spawn(1, notes.sh(&text));
+    notes.read("worked");
+    let (outcome, record) = bench.finish(1, vec![]);
+    assert_eq!((outcome, record.stdout().len()), (Accepted(0), 8 << 20));
+}
+
+#[test]
 fn a_job_is_not_missed_while_it_passes_from_parent_to_child() {
     let bench = Bench::new();
     let relay = "hop() { if (($1)); then hop $(($1 - 1)) & else echo end; fi; }; hop 300";
