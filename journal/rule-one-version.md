@@ -49,7 +49,7 @@ No speed was measured.
 
 - A file, URL, URL with a query, secret URL, object or glob came after a `try` had missed it. A second look at it failed the run, also after a
   `resume` that hadn't looked again itself. A missed file was noticed under other spellings, through a link, by a glob and at a service's take-over.
-- **A missed glob binds only looks by the same glob.** That is [open](bugs/missed-glob-misses-other-reads.md).
+- **A missed glob bound only looks by the same glob.** That is [fixed](bugs/missed-glob-misses-other-reads.md).
 - A build of 60 MB was remade through a spool of 8 MiB, with and without 6 MB of another stream waiting. It passed, and ended as `diverged` if
   its first or its middle byte differed. The `once` reader never saw an end then.
 - `tar` behind `stdin()` noticed a clash 3,000 paths apart, and ended as `over_limit` when its input outgrew the spool.

@@ -1,15 +1,18 @@
 # missed-glob-misses-other-reads
 
-Status: open
-Part: 1
-Summary: A `try` finds that nothing matches a glob. If a matching file or object then comes, a step that reads it by name or by another glob gets it, and the run exits with 0. The same glob, a missed path, and `resume` for a local glob all notice.
+Status: fixed
 
 - **Found by** an independent trial of [the rule for inputs](../rule-one-version.md).
-- **How it showed.** `try { read_files("in/*") }` fails, `in/a` is made, and `read("in/a")` or `read_files("./in/*")` succeeds. For
-  objects it showed across a `resume`.
-- **Promise.** docs/storage.md: "A file has one version in a run, under any spelling", and "missing" is a version.
-- **Likely cause.** `look` (crates/storage/src/sources/missing.rs) records a glob's finding under the glob's text, and only a path's under
-  the canonical path. `Misses` has the missed globs, but only writes are matched against them, and `Entry::Missed` doesn't say whether
-  a glob matched nothing or met an unreadable file. The other order, a file that is read and removed before the glob looks, would need the
-  paths that were read, of which only hashes are at hand.
-- **Test.** checks/open-bugs/tests/missed-glob-misses-other-reads, which is expected to fail.
+- **How it showed.** `try { read_files("in/*") }` fails, `in/a` is made, and `read("in/a")` or `read_files("./in/*")` succeeds, with
+  exit 0. So did the other order, and objects.
+- **Cause.** A glob's finding was recorded only under its text, and only writes were matched against the missed globs.
+- **Fix.** A glob that matched nothing has the identity "missing", and each read is matched against those
+  (`crates/storage/src/sources/unmatched.rs`). The journal's format is the same.
+- **The other order.** Of earlier reads, memory has only hashes, and a pass over the journal for each finding would be quadratic. So
+  one pass serves all globs. The first finding starts one, later ones do within a twentieth of the time, and a success always does.
+  So a run with many such globs may act on a finding before it fails.
+- **A trap.** A listing told the root of every empty key as read, though it may be a folder's marker, which matches no glob. Those now
+  wait for the look that tells them apart.
+- **Not compared.** Paths are matched as they are once links to folders are resolved. So if such a link comes, and leads out of
+  the glob's folders, a read through it is a read of another path. The same glob and `resume` look through it as before.
+- **Tests.** `checks/cases/missed-glob-misses-other-reads`, and those named `a_missed_glob_*` in `crates/cli/tests/runs`.

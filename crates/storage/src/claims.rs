@@ -40,6 +40,10 @@ impl Globs {
         self.0.entry(key(base)).or_default().entry(glob.fixed_start().into()).or_default().insert(glob_key, glob);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The keys of those that match a path.
     pub fn matching(&self, path: &Path) -> impl Iterator<Item = u64> {
         let from_base = move |base: &Path| {
@@ -49,7 +53,7 @@ impl Globs {
             let likely = (0..=first.len()).filter_map(move |end| globs.get(&first[..end])).flatten();
             Some(likely.filter(move |(_, glob)| glob.matches(&rest)).map(|(key, _)| *key))
         };
-        path.ancestors().skip(1).take_while(|_| !self.0.is_empty()).filter_map(from_base).flatten()
+        path.ancestors().skip(1).take_while(|_| !self.is_empty()).filter_map(from_base).flatten()
     }
 }
 

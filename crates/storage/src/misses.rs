@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Instant;
 
 /// Whether a sink depends on a step, by their places in the running graph.
 type Dependence = Box<dyn Fn(&[u64], &[u64]) -> bool + Send + Sync>;
@@ -51,6 +52,8 @@ pub struct Misses {
     dependence: OnceLock<Dependence>,
     /// Held from before a commit is checked until its outputs can be seen.
     pub committing: Mutex<()>,
+    /// When the run's earlier reads may next be compared with the globs.
+    pub next_pass: Mutex<Instant>,
 }
 
 struct State {
@@ -104,7 +107,12 @@ impl Misses {
     pub fn new(state_folder: &Path) -> Self {
         let [looks, sinks, additions] = std::array::from_fn(|_| Table::new(state_folder));
         let state = State { looks: Lists(looks), globs: Globs::default(), sinks: Lists(sinks), additions };
-        Self { state: state.into(), dependence: OnceLock::new(), committing: Mutex::default() }
+        Self {
+            state: state.into(),
+            dependence: OnceLock::new(),
+            committing: Mutex::default(),
+            next_pass: Instant::now().into(),
+        }
     }
 
     fn depends(&self, sink: &[u64], look: &[u64]) -> bool {
@@ -124,6 +132,15 @@ impl Misses {
             }
         }
         Ok(())
+    }
+
+    pub fn has_globs(&self) -> bool {
+        !self.state.lock().globs.is_empty()
+    }
+
+    /// Gives their keys.
+    pub fn globs_matching(&self, path: &Path) -> Vec<u64> {
+        self.state.lock().globs.matching(path).collect()
     }
 
     /// Whether any of the run's sinks has added the path.

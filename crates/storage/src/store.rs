@@ -279,6 +279,7 @@ impl Store {
     pub fn check_outputs(&self) -> Result<(), Fault> {
         let root = self.root()?;
         footprint::check_replaced_are_unread(root)?;
+        crate::sources::unmatched::check_earlier_reads(root)?;
         crate::rivals::await_renames(root)?;
         remote::check_listed(root)?;
         footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))

@@ -195,7 +195,7 @@ pub struct ObjectListing {
     last: String,
     after: Bytes,
     buffer_bytes_max: usize,
-    /// Matches that the root knows of, with their paths.
+    /// Matches that the root knows of, unless they are empty, with their paths.
     registered: VecDeque<(String, Download)>,
     /// Those whose first request is under way.
     upcoming: VecDeque<Upcoming>,
@@ -313,7 +313,9 @@ impl ObjectListing {
             self.last.clone_from(&path);
             self.registered.push_back((path, download));
         }
-        let reads: Vec<_> = self.registered.iter().map(|(_, it)| (it.object.to_string(), it.identity())).collect();
+        // What is listed as empty may be a folder's marker, so it waits for its look.
+        let files = self.registered.iter().filter(|(_, it)| it.len > 0);
+        let reads: Vec<_> = files.map(|(_, it)| (it.object.to_string(), it.identity())).collect();
         if !reads.is_empty() {
             ask(self.store.clone(), Question::Reads(reads)).await?;
         } else if self.last.is_empty() && !self.may_be_absent && (self.is_literal || !self.has_base().await?) {
@@ -340,7 +342,15 @@ impl ObjectListing {
             }
             let Some((path, mut download)) = self.registered.pop_front() else { break };
             let look = if download.len == 0 {
-                Some(Task::spawn(self.look_at_empty(download.object.clone()))?)
+                let (store, look) = (self.store.clone(), self.look_at_empty(download.object.clone()));
+                let read = Question::Reads(vec![(download.object.to_string(), download.identity())]);
+                Some(Task::spawn(async move {
+                    let found = look.await?;
+                    if matches!(found, Some((FileKind::File, _))) {
+                        ask(store, read).await?;
+                    }
+                    Ok(found)
+                })?)
             } else if self.located_above.is_some_and(|most| download.len > most) {
                 Some(Task::spawn(download.look().map_ok(|metadata| Some((FileKind::File, metadata))))?)
             } else {

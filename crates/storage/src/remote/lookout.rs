@@ -7,10 +7,13 @@ use crate::error::Result;
 use crate::misses::{Miss, Sought};
 use crate::sources::Look;
 use crate::sources::pattern::{is_optional, no_match};
+use crate::sources::tree::NotedGlob;
+use crate::sources::unmatched::source_of;
 use crate::store::Store;
 use offshoot_graph::Location;
 use offshoot_s3::Object;
 use offshoot_treatment::Start;
+use std::cell::Cell;
 use std::sync::Arc;
 
 /// Gives the failure's message, only if the server says that nothing is there. Every attempt gets the first answer.
@@ -20,13 +23,15 @@ pub fn look_out(store: &Arc<Store>, location: Location, is_glob: bool, start: St
         wait(ask(store.clone(), Question::Misses { key, miss: Miss { look: start.path.into(), sought } })).map(drop)
     };
     let (name, source, is_missing, message) = match location {
-        Location::Object(url) if is_glob => (
-            url.to_string(),
-            None,
-            !is_optional(start.args)
-                && listing::matches_nothing(store, &url, start, &|glob| claim(Sought::Glob(glob)))?,
-            no_match(&url.to_string()),
-        ),
+        Location::Object(url) if is_glob => {
+            let source = Cell::new(None);
+            let claim_glob = |glob: NotedGlob| {
+                source.set(Some(source_of(glob.key())));
+                claim(Sought::Glob(glob))
+            };
+            let is_missing = !is_optional(start.args) && listing::matches_nothing(store, &url, start, &claim_glob)?;
+            (url.to_string(), source.get().filter(|_| is_missing), is_missing, no_match(&url.to_string()))
+        }
         Location::Object(url) => {
             let object = Object::exactly_at(&url)?;
             let is_missing =

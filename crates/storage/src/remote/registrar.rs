@@ -11,7 +11,7 @@ use crate::footprint::Paths;
 use crate::misses::Miss;
 use crate::root::Root;
 use crate::sinks::{SinkState, Sinks};
-use crate::sources::changed;
+use crate::sources::{changed, unmatched};
 use crate::store::Store;
 use futures::channel::oneshot;
 use offshoot_s3::Object;
@@ -190,7 +190,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::StagesPiece { object, step, is_wanted } => {
             super::upload::joining::decide(root, &object, step, is_wanted)?
         }
-        Question::Finds(look) => root.identities.lock().note_look(&root.journal, &look)?,
+        Question::Finds(look) => look.note(root)?,
         Question::RunId => root.run_id,
         Question::Uploads { object } => super::leftovers::note_upload(root, object).map(done)?,
         Question::Endpoint { object } => Object::parse(object).map_or(0, |it| reach::endpoint_of(&it)),
@@ -231,6 +231,7 @@ fn register_reads(root: &Root, objects: Vec<(String, u64)>) -> Result<()> {
     let mut new = Paths::default();
     let registered = objects.into_iter().try_for_each(|(name, identity)| {
         keeping::claim(root, &name, |claims, path| claims.read(path))?;
+        unmatched::check_read(root, Path::new(&name))?;
         let (mut identities, key) = (root.identities.lock(), key_of(&name));
         if !identities.is_known(key)? {
             new.push(Path::new(&name), identity);

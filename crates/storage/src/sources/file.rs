@@ -1,6 +1,7 @@
 //! `read`: a local file.
 
 use super::identities::changed;
+use super::unmatched;
 use super::{READ_BYTES_MAX, Relinked};
 use crate::encoding::{decode_state, encode, key_of};
 use crate::error::{Context, Result, fail};
@@ -43,6 +44,10 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let (identity, offset) =
         decode_state(start.state)?.unwrap_or((identity_in(root, &path, &metadata), super::first_offset(start.args)));
     let file = OpenFile::open(root, &given, identity)?;
+    unmatched::check_read(root, &path)?;
+    if given != path {
+        unmatched::check_link(root, &given)?;
+    }
     root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));
     if !root.identities.lock().is_known(key)? {

@@ -4,6 +4,7 @@ use super::pattern::is_optional;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::{Entry, Journal};
+use crate::root::Root;
 use crate::table::Table;
 use bytes::Bytes;
 use offshoot_os::path_bytes;
@@ -129,11 +130,20 @@ impl Identities {
     }
 
     pub fn is_missing(&self, key: u64) -> Result<bool> {
-        Ok(self.has_missing && !self.is_cleaning_up && self.files.get(key)? == Some(MISSING))
+        Ok(!self.is_cleaning_up && self.was_missing(key)?)
+    }
+
+    /// Whether `main` has found it so.
+    pub fn was_missing(&self, key: u64) -> Result<bool> {
+        Ok(self.has_missing && self.files.get(key)? == Some(MISSING))
+    }
+
+    pub fn has_missing(&self) -> bool {
+        self.has_missing
     }
 
     /// Gives what this step first found, which is 0 if there was something to read. Fails if the run has seen otherwise.
-    pub fn note_look(&mut self, journal: &Journal, look: &Look) -> Result<u64> {
+    fn note_look(&mut self, journal: &Journal, look: &Look) -> Result<u64> {
         if let Some(first) = self.get(look.step)? {
             return Ok(first);
         }
@@ -170,11 +180,13 @@ impl Identities {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Look {
     name: String,
-    /// The keys of the step, of what it was given, and of the identity of the one source that this names.
+    /// The keys of the step, of what it was given, and of the identity of the one source that this names, or of a glob
+    /// that has matched nothing.
     pub step: u64,
     sought: u64,
     source: Option<u64>,
     pub finding: u64,
+    is_glob: bool,
 }
 
 impl Look {
@@ -182,7 +194,16 @@ impl Look {
         let given = start.args[0].as_bytes();
         // A glob's exclusions count, and whether it may match nothing.
         let sought = if is_glob { key_of(&(&start.args[..2], is_optional(start.args))) } else { key_of(&given) };
-        Self { name, step: key_of(&(start.path, given)), sought, source, finding }
+        Self { name, step: key_of(&(start.path, given)), sought, source, finding, is_glob }
+    }
+
+    /// Journals it, and gives what its step first found. Fails if the run has seen otherwise.
+    pub fn note(&self, root: &Root) -> Result<u64> {
+        let first = root.identities.lock().note_look(&root.journal, self)?;
+        if self.is_glob && self.source.is_some() {
+            super::unmatched::check_earlier_reads_if_rested(root)?;
+        }
+        Ok(first)
     }
 }
 

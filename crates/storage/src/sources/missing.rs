@@ -2,6 +2,7 @@
 
 use super::pattern::{is_optional, no_match};
 use super::tree::{LocalGlob, canonical_so_far, matches_of};
+use super::unmatched::{source_of, unfollowed};
 use super::{Identities, Look, came_or_went};
 use crate::encoding::key_of;
 use crate::error::Result;
@@ -47,7 +48,6 @@ pub fn file(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
 
 /// What has been added may be a link on the way, or what the path leads to.
 fn possible_additions(path: &Path) -> impl Iterator<Item = PathBuf> {
-    let unfollowed = |part: &Path| Some(canonical_so_far(part.parent()?).join(part.file_name()?));
     path.ancestors().filter(|part| part.is_symlink()).filter_map(unfollowed).chain([canonical_so_far(path)])
 }
 
@@ -102,7 +102,7 @@ pub fn secret_url(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>
     let (root, place) = (store.root()?, start.args[0].to_text());
     let is_absent = web::is_absent(web::secret_url(store, &place)?.as_str(), &place, &start)?;
     let look = Look::new(&start, place.clone(), false, Some(key_of(&web::secret_name(&place))), is_absent.into());
-    let was_absent = root.identities.lock().note_look(&root.journal, &look)?;
+    let was_absent = look.note(root)?;
     let message = format!("can't read `{place}`: the server has no such page");
     Ok(Box::new(Report((was_absent != 0).then(|| Failure::new(start.name, &message, None)))))
 }
@@ -152,21 +152,23 @@ fn look(
             let is_first = |known: &Identities| Ok::<_, Fault>(!known.is_cleaning_up && !known.is_known(key)?);
             let is_new_miss = found != Finding::Readable && is_first(&root.identities.lock())?;
             let sought = sought(root, &start, is_glob)?;
-            let source = if let Sought::Path(path) = &sought { Some(key_of(path)) } else { None };
+            let source = match &sought {
+                Sought::Path(path) => key_of(path),
+                Sought::Glob(glob) => source_of(glob.key()),
+            };
             if is_new_miss {
                 Miss { look: start.path.into(), sought }.claim(root)?;
                 found = find(root)?;
             }
-            let (look, mut known) =
-                (Look::new(&start, start.args[0].to_text(), is_glob, source, found as u64), root.identities.lock());
             if is_new_miss && is_glob && found == Finding::Missing {
                 let mut matches = matches_of(start.args, 0);
                 matches.push(None);
                 matches.check(&start.args[0].to_text(), |key, first, paths| {
-                    known.check_listed(&root.journal, key, first, paths)
+                    root.identities.lock().check_listed(&root.journal, key, first, paths)
                 })?;
             }
-            let first = known.note_look(&root.journal, &look)?;
+            let source = (!is_glob || found == Finding::Missing).then_some(source);
+            let first = Look::new(&start, start.args[0].to_text(), is_glob, source, found as u64).note(root)?;
             first.checked_sub(1).and_then(|index| messages.into_iter().nth(index as usize))
         }
     };

@@ -14,6 +14,7 @@ pub mod stdin;
 pub mod stored;
 mod tape;
 pub mod tree;
+pub mod unmatched;
 
 pub use identities::{Identities, Look, Matches, came_or_went, changed};
 pub use intake::Intake;

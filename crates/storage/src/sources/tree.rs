@@ -6,6 +6,7 @@ use super::files::{self, Listing, Match};
 use super::identities::{Matches, changed, listing_changed};
 use super::missing::is_absent;
 use super::pattern::{Pattern, is_optional};
+use super::unmatched;
 use crate::claims::{Claims, Globs};
 use crate::enclosure::{Enclosure, Guard};
 use crate::encoding::key_of;
@@ -139,6 +140,10 @@ impl NotedGlob {
     /// `base` is canonical, or the URL of a folder of objects.
     pub fn new(base: &Path, pattern: Pattern) -> Self {
         Self { base: path_bytes(base).into(), key: key_of(&(path_bytes(base), &pattern)), pattern }
+    }
+
+    pub fn key(&self) -> u64 {
+        self.key
     }
 
     /// Nothing, if it is of objects.
@@ -312,10 +317,14 @@ impl LocalListing {
         if header.kind == FileKind::Folder {
             root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
+        if header.kind == FileKind::Symlink {
+            unmatched::check_link(root, &self.base.join(path_from_bytes(&header.path)))?;
+        }
         let filetree::Body::OnDisk(path, metadata) = body else { return Ok(None) };
         // The glob's own claim doesn't reach where a link leads.
         let claim = if header.kind == FileKind::Symlink { Claims::read } else { Claims::check_unwritten };
         claim(&mut root.claims.lock(), path)?;
+        unmatched::check_read(root, path)?;
         let version = identity_in(root, path, metadata);
         root.identities.lock().check_version(path, version as u32)?;
         Ok(Some(version))

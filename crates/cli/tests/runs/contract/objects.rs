@@ -222,6 +222,37 @@ fn an_object_that_comes_after_a_try_has_missed_it_fails_the_run() {
 
 #[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_missed_glob_of_objects_binds_reads_by_name_and_by_other_globs() {
+    use crate::saving::versions::{assert_missed_glob_binds, tried};
+    let (glob, other) = (r#"read_files("s3://test/bound/*")"#, r#"read_files("s3://test/bound/**") | tar()"#);
+    let remove = |key: &str| {
+        let object = Object::parse(format!("s3://test/{key}")).unwrap();
+        wait(async {
+            object.remove().await;
+            object.head().await.map(|head| assert!(head.is_none()))
+        })
+        .unwrap();
+    };
+    with_bucket(|| {
+        for (source, content) in [(r#"read("s3://test/bound/a")"#, "x"), (other, "x"), (other, "")] {
+            assert_missed_glob_binds(glob, source, |_, is_there| match is_there {
+                true => put("bound/a", content.as_bytes()),
+                false => remove("bound/a"),
+            });
+        }
+        // The folder that this leaves is no match.
+        put("marked/empty/a", b"x");
+        remove("marked/empty/a");
+        let missing = tried(r#"read_files("s3://test/marked/*")"#);
+        let rest = r#"read_files("s3://test/marked/**", optional: true) | count() | to_json() | write("out")"#;
+        let folder = Folder::new();
+        folder.start_body(&format!("if !{missing} {{ {rest} }}"), "").succeeds();
+        assert_eq!(folder.text("out").trim(), "0");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn an_object_that_a_try_finds_missing_is_written_only_by_a_step_that_depends_on_that() {
     with_bucket(|| {
         for (name, look) in [("one", r#"read("{url}")"#), ("glob", r#"read_files("{url}*")"#)] {

@@ -80,6 +80,77 @@ fn a_path_is_missing_under_every_spelling() {
     }
 }
 
+/// Wants a run to fail if a file comes after a `try` has missed `glob` and before `source` reads it, or goes between
+/// the two in the other order. Each is tried across a `resume` too. `set` makes or removes the file.
+pub fn assert_missed_glob_binds(glob: &str, source: &str, set: impl Fn(&Folder, bool)) {
+    let (missing, there) = (tried(glob), format!("{source} | count()"));
+    for (comes, resumes) in [(true, false), (true, true), (false, false)] {
+        let folder = Folder::new();
+        set(&folder, !comes);
+        let body = if comes { two_looks(&missing, &there) } else { two_looks(&there, &missing) };
+        assert_notices(&folder, &body, resumes, || set(&folder, comes));
+    }
+    // After a crash, the source may start again and fail by itself. A cancelled run has saved its end.
+    let folder = Folder::new();
+    set(&folder, true);
+    let mut run = folder.start_body(&two_looks(&there, &missing), "");
+    run.until("it had read", |events| events.is_complete("first"));
+    run.until_held("second", 1);
+    folder.signal(run.pid(), Signal::INT);
+    let state = run.ends("cancelled").state;
+    set(&folder, false);
+    folder.release("second");
+    folder.resume(&state, "").ends("failed").assert_says("it was there, and is now missing");
+}
+
+#[test]
+fn a_missed_glob_binds_reads_by_name_and_by_other_globs() {
+    for source in [SOURCES[0], r#"read_files("./in/**") | tar()"#] {
+        assert_missed_glob_binds(SOURCES[1], source, |folder, is_there| match is_there {
+            true => folder.write("in/a", "a"),
+            false => _ = std::fs::remove_file(folder.path("in/a")),
+        });
+    }
+}
+
+#[test]
+fn a_missed_glob_notices_a_link_that_comes() {
+    for source in [SOURCES[0], r#"read_files("./in/**")"#] {
+        let folder = Folder::new();
+        folder.write("in/b", "b");
+        let body = two_looks(&tried(r#"read_files("in/a*")"#), &tried(source));
+        assert_notices(&folder, &body, false, || std::os::unix::fs::symlink("b", folder.path("in/a")).unwrap());
+    }
+}
+
+#[test]
+fn a_file_that_has_gone_is_noticed_among_many_missed_globs() {
+    let folder = Folder::new();
+    folder.write("in/199.a", "a");
+    let body = r#"
+        let size = read("in/199.a") | count()
+        if size > 0 { if sh('''rm "$LC_TEST_FOLDER/in/199.a"''').status == 0 {
+            range(200) | each(n => try { read_files("in/{n}.*") | count() }.ok) | count() | to_json() | write("out")
+        } }"#;
+    folder.start_body(body, "").ends("failed").assert_says("199.a` has changed");
+}
+
+#[test]
+fn a_missed_glob_leaves_other_reads_and_its_own_writes_alone() {
+    let folder = Folder::new();
+    ["in/b.txt", "in/left-out.csv", "other/c.csv"].into_iter().for_each(|name| folder.write(name, "x"));
+    let text = r#"treatment main() {
+        let before = read("in/../other/c.csv") | count()
+        if before > 0 { if !try { read_files("in/**/*.csv", exclude: ["in/left-out.csv"]) | count() }.ok {
+            concat(read("in/b.txt"), read("in/left-out.csv"), read("in/../other/c.csv")) | write("in/own.csv")
+            sh('''echo 7 > "$LC_TEST_FOLDER/in/cluster.csv"''')
+        } }
+    }
+    treatment finally() { read("in/cluster.csv") | sh("cat; tally deleted") }"#;
+    folder.run(text, "");
+    assert_eq!((folder.text("in/own.csv").as_str(), folder.tally("deleted")), ("xxx", 1));
+}
+
 #[test]
 fn resume_refuses_a_source_that_has_come_though_nothing_looks_again() {
     for source in SOURCES {

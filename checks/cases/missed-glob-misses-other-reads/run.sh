@@ -17,6 +17,6 @@ F
 }
 looks 'read_files("in/*")' 'read_files("in/*")'; grep -q "has changed" log || exit 2
 for second in 'read("in/a")' 'read_files("./in/*")'; do
-    looks 'read_files("in/*")' "$second"; [ "$got" = "0 false true" ] && exit 1
+    looks 'read_files("in/*")' "$second"; [ "${got% *}" != 0 ] && grep -q "has changed" log || exit 1
 done
 exit 0

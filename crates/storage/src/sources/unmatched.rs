@@ -1,0 +1,85 @@
+//! Once a `try` has found that nothing matches a glob, the run may read nothing that does, by any name or glob.
+//!
+//! A later read is compared as it starts. The earlier ones are only in the journal, so they are compared in one pass
+//! with all such globs: at a finding, as often as that is cheap, and before the run succeeds.
+
+use super::came_or_went;
+use super::tree::canonical_so_far;
+use crate::encoding::key_of;
+use crate::error::Result;
+use crate::footprint::visit;
+use crate::journal::Entry;
+use crate::remote::Fact;
+use crate::root::Root;
+use offshoot_os::path_bytes;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+/// After a pass, a finding starts no other for this many times as long.
+const REST_RATIO: u32 = 20;
+
+/// The key of the identity that says so, for a glob's own key.
+pub fn source_of(glob: u64) -> u64 {
+    key_of(&("unmatched", glob))
+}
+
+/// Known for a match that `finally` has read, as it may.
+fn excuse(path: &Path) -> u64 {
+    key_of(&("read in finally", path_bytes(path)))
+}
+
+fn is_unmatched(root: &Root, path: &Path) -> Result<bool> {
+    let globs = root.misses.globs_matching(path);
+    globs.into_iter().try_fold(false, |any, glob| Ok(any || root.identities.lock().was_missing(source_of(glob))?))
+}
+
+/// The place of a link itself, and not of what it leads to.
+pub fn unfollowed(path: &Path) -> Option<PathBuf> {
+    Some(canonical_so_far(path.parent()?).join(path.file_name()?))
+}
+
+/// Call it before reading a canonical path or an object.
+pub fn check_read(root: &Root, path: &Path) -> Result<()> {
+    if !is_unmatched(root, path)? {
+        return Ok(());
+    }
+    let mut known = root.identities.lock();
+    match known.is_cleaning_up {
+        true => known.first_seen(&root.journal, excuse(path), 0).map(drop),
+        false => came_or_went(path.display(), true),
+    }
+}
+
+/// Call it before reading through a path that may be a link, which a glob would have matched.
+pub fn check_link(root: &Root, path: &Path) -> Result<()> {
+    unfollowed(path).map_or(Ok(()), |link| check_read(root, &link))
+}
+
+/// Call it when a glob has matched nothing.
+pub fn check_earlier_reads_if_rested(root: &Root) -> Result<()> {
+    let Some(mut next_pass) = root.misses.next_pass.try_lock() else { return Ok(()) };
+    let start = Instant::now();
+    if start >= *next_pass {
+        check_earlier_reads(root)?;
+        *next_pass = Instant::now() + start.elapsed() * REST_RATIO;
+    }
+    Ok(())
+}
+
+pub fn check_earlier_reads(root: &Root) -> Result<()> {
+    if !root.misses.has_globs() || !root.identities.lock().has_missing() {
+        return Ok(());
+    }
+    let check = |path: PathBuf| {
+        // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
+        let is_canonical = || !path.is_absolute() || unfollowed(&path).as_ref() == Some(&path);
+        let has_gone =
+            is_unmatched(root, &path)? && is_canonical() && !root.identities.lock().is_known(excuse(&path))?;
+        if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
+    };
+    visit(root, |entry| match entry {
+        Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| check(path)),
+        Entry::Remote(Fact::Read(objects)) => objects.iter().try_for_each(|(name, _)| check(name)),
+        _ => Ok(()),
+    })
+}
