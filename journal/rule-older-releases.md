@@ -50,5 +50,5 @@ releases broke no claim. Of each 80, 16 to 19 were refused and finished by their
   runs of the first 0.1.0 did the same.
 - **Services** of 0.4.0 and 0.3.0 on SQLite and PostgreSQL, and of 0.2.0 on SQLite, with uploads, secrets and succeeded, failed, killed, queued and
   (from 0.3.0) waiting runs. The list, logs, downloads, a repeated key and a rerun worked, and `--releases` finished every refused run.
-- **The table** missed [a computed `check`](bugs/old-run-with-computed-check-goes-on.md). By reading, it also has no row for the narrower
-  modes of files with an ACL that can't be read, so a run that is resumed on Windows, macOS or SMB may save both kinds.
+- **The table** missed [a computed `check`](bugs/old-run-with-computed-check-goes-on.md). By reading, it also missed
+  [the narrower modes](bugs/old-run-keeps-wide-modes.md) of files with an ACL that can't be read.

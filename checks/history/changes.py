@@ -61,6 +61,7 @@ _CHANGED_AFTER = {
             rf"\|\s*{_COMMAND}|\b(stdin|pipes):",
             rf"{_TWO_COMMANDS}|\bfail\(|\btreatment .*\btreatment ",
         ],
+        "`read_files` beside `write_files` or commands": [r"\bread_files\(", rf"\bwrite_files\(|{_COMMAND}"],
         "`stdin()`": [r"\bstdin\("],
         "`s3://` paths": ["s3://"],
         "`checkpoint`": [r"\bcheckpoint(_files)?:"],

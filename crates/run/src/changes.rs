@@ -123,7 +123,7 @@ const CHANGES: &[Change] = &[
     Change {
         since: V0_5,
         what: "secrets",
-        is_used: |run| !run.record.has_secret_history && run.commands().any(|it| !it.secrets.is_empty()),
+        is_used: |run| run.has_begun_before_0_5() && run.commands().any(|it| !it.secrets.is_empty()),
     },
     Change {
         since: V0_5,
@@ -138,6 +138,16 @@ const CHANGES: &[Change] = &[
         is_used: |run| {
             run.has_option(&[Stdin, CommandOption::Pipes])
                 && (run.commands().count() > 1 || run.calls(&[Hidden::Fail.name()]))
+        },
+    },
+    // It may have recorded a file with an ACL that can't be read as open to more than its owner.
+    Change {
+        since: V0_5,
+        what: "`read_files` beside `write_files` or commands",
+        is_used: |run| {
+            run.has_begun_before_0_5()
+                && run.calls(&["read_files"])
+                && (run.calls(&["write_files"]) || run.has_commands())
         },
     },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
@@ -197,6 +207,11 @@ impl Usage<'_> {
 
     fn commands(&self) -> impl Iterator<Item = &Command> {
         self.nodes().filter_map(|node| if let Op::Command(command) = &node.op { Some(&**command) } else { None })
+    }
+
+    /// One that was only queued then gets its record from this release.
+    fn has_begun_before_0_5(&self) -> bool {
+        !self.record.has_secret_history
     }
 
     fn has_commands(&self) -> bool {

@@ -31,10 +31,24 @@ fn wrong(name: &str, why: impl std::fmt::Display) -> Error {
 }
 
 /// Whether an argument has a URL with a password, or a web address with any login or query, which may be a signature.
+/// A value in JSON counts as it is once its escapes are undone.
 pub fn has_login(argument: &str) -> bool {
-    argument.match_indices("://").any(|(at, _)| {
-        let scheme = argument[..at].to_ascii_lowercase();
-        let url = argument[at + 3..].split(|it: char| it.is_whitespace() || it == '"').next().unwrap_or_default();
+    fn is_in(json: &serde_json::Value) -> bool {
+        match json {
+            serde_json::Value::String(text) => has_login(text),
+            serde_json::Value::Array(items) => items.iter().any(is_in),
+            serde_json::Value::Object(fields) => fields.iter().any(|(name, value)| has_login(name) || is_in(value)),
+            _ => false,
+        }
+    }
+    let json = serde_json::from_str(argument).ok().or_else(|| serde_json::from_str(argument.split_once('=')?.1).ok());
+    has_plain_login(argument) || json.as_ref().is_some_and(is_in)
+}
+
+fn has_plain_login(text: &str) -> bool {
+    text.match_indices("://").any(|(at, _)| {
+        let scheme = text[..at].to_ascii_lowercase();
+        let url = text[at + 3..].split(|it: char| it.is_whitespace() || it == '"').next().unwrap_or_default();
         let login = url.split('/').next().and_then(|authority| Some(authority.rsplit_once('@')?.0));
         let is_web = scheme.ends_with("http") || scheme.ends_with("https");
         login.is_some_and(|login| is_web || login.contains(':')) || is_web && url.contains('?')
@@ -185,6 +199,10 @@ mod tests {
         {
             assert!(has_login(given), "{given}");
         }
+        for escaped in [r#"a=["http:\/\/h?s"]"#, r#"{"k=":"http://h\u003fs"}"#, r#"a={"k":"[\"http:\\/\\/h?s\"]"}"#] {
+            assert!(has_login(escaped), "{escaped}");
+        }
+        assert!(!has_login(r#"a=["http:\/\/host\/a", "what?"]"#));
         for given in ["a=https://host/a@b", "a=s3://bucket/a?", "a=ssh://git@host/a", "a=what?"] {
             assert!(!has_login(given), "{given}");
         }

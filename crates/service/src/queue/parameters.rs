@@ -10,7 +10,7 @@ use crate::{Error, Result};
 use std::sync::Arc;
 
 /// A setting with a hash of the keys with which all parameters were last encrypted anew.
-const LAST_KEYS: &str = "parameters' keys";
+pub(super) const LAST_KEYS: &str = "parameters' keys";
 /// Each may have some MiB.
 const SUBMISSIONS_AT_ONCE: usize = 16;
 
@@ -43,7 +43,7 @@ pub async fn keep_encrypted(queue: Arc<Queue>) {
     while queue.is_shared() && persist(|| queue.database.read(replicas::has_other_release)).await {
         tokio::time::sleep(KEY_LOOK_PERIOD).await;
     }
-    let mut last = persist(|| queue.database.read(|db| setting(db, LAST_KEYS))).await;
+    let mut last = persist(|| queue.database.read(keys_of_all)).await;
     loop {
         let tokens = queue.keys.tokens();
         let hash =
@@ -59,6 +59,13 @@ pub async fn keep_encrypted(queue: Arc<Queue>) {
         }
         tokio::time::sleep(KEY_LOOK_PERIOD).await;
     }
+}
+
+/// The hash of the keys with which all parameters are encrypted, if they are.
+pub(super) fn keys_of_all(db: &dyn Db) -> Result<Option<String>> {
+    // An earlier release may have stored some since the last pass. Within a text, these quotes would be escaped.
+    let plain = db.query(r#"SELECT id FROM submissions WHERE json LIKE '%"parameters":{"%' LIMIT 1"#, &[])?;
+    Ok(setting(db, LAST_KEYS)?.filter(|_| plain.is_empty()))
 }
 
 async fn encrypt_all(queue: &Queue, keys: Arc<Keys>) {

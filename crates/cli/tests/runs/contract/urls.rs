@@ -105,6 +105,14 @@ fn a_success_forgets_a_signed_url_that_a_try_found_missing() {
 }
 
 #[test]
+fn a_success_forgets_a_signed_url_that_was_escaped_for_json() {
+    let folder = Folder::new();
+    let program = r#"treatment main(urls: List<String>) { exec(["true", urls[0]]) }"#;
+    let state = folder.start(program, r#"urls=["https:\/\/host\/file?signature=hunter2"]"#).succeeds().state;
+    assert_no_signature_in(&folder, &state);
+}
+
+#[test]
 fn a_success_forgets_the_signed_url_of_a_command_that_had_failed() {
     let folder = Folder::new();
     let program = r#"treatment main(url: String) { exec(["sh", "-c", "test $(tally fetch) = 2", url]) }"#;

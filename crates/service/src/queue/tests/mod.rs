@@ -11,7 +11,7 @@ mod released;
 use super::database::{Database, Db};
 use super::replicas::{self, Witness};
 use super::rows::{self, Cancel, Key, NewRun, Owner, Row};
-use super::{expiry, groups, listing, shares, webhook};
+use super::{expiry, groups, listing, opening, parameters, shares, webhook};
 use crate::model::{RunFilter, RunStatus, Submission};
 use crate::{Error, Result};
 use futures::future::join_all;
@@ -59,6 +59,7 @@ on_both!(
     a_priority_counts_within_a_team_but_not_within_a_group,
     no_run_of_a_group_starts_beside_another_or_after_a_later_one,
     a_notice_goes_to_one_replica_at_a_time,
+    parameters_that_an_earlier_release_stored_later_call_for_another_pass,
     a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs,
 );
 
@@ -97,6 +98,24 @@ fn add_failed(db: &dyn Db, id: &str, message: &str) -> Result<Row> {
 
 fn ids<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Vec<&'a str> {
     rows.into_iter().map(|row| &*row.run.id).collect()
+}
+
+async fn parameters_that_an_earlier_release_stored_later_call_for_another_pass([database, _]: Both<'_>) -> Result {
+    let check = |db: &dyn Db| {
+        let store = |id, submission: &Submission| {
+            rows::insert(db, NewRun { submission: Some(submission.to_stored()), ..new_run(id, "team") }, 100)
+        };
+        let plain = Submission { parameters: [("pin".into(), "1234".into())].into(), ..Submission::default() };
+        let quoting = Submission { files: [("p.flow".into(), plain.to_stored())].into(), ..Submission::default() };
+        opening::set(db, parameters::LAST_KEYS, "hash")?;
+        store("encrypted", &super::secrets::Keys::of(&["key".into()]).encrypt_parameters("encrypted", plain.clone())?)?;
+        store("quoting", &quoting)?;
+        assert_eq!(parameters::keys_of_all(db)?.as_deref(), Some("hash"));
+        store("plain", &plain)?;
+        assert_eq!(parameters::keys_of_all(db)?, None);
+        Ok(())
+    };
+    database.write(check).await
 }
 
 async fn a_failed_job_undoes_only_itself([database, _]: Both<'_>) -> Result {
