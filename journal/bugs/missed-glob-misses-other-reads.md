@@ -13,6 +13,6 @@ Status: fixed
   So a run with many such globs may act on a finding before it fails.
 - **A trap.** A listing told the root of every empty key as read, though it may be a folder's marker, which matches no glob. Those now
   wait for the look that tells them apart.
-- **Not compared.** Paths are matched as they are once links to folders are resolved. So if such a link comes, and leads out of
-  the glob's folders, a read through it is a read of another path. The same glob and `resume` look through it as before.
+- **Links.** A path is matched as its links resolve. A later read is also matched as it is spelt, if a link is its last part or among
+  the glob's fixed folders. What is only reached through any other link counts as another path.
 - **Tests.** `checks/cases/missed-glob-misses-other-reads`, and those named `a_missed_glob_*` in `crates/cli/tests/runs`.

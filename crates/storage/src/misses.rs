@@ -138,9 +138,9 @@ impl Misses {
         !self.state.lock().globs.is_empty()
     }
 
-    /// Gives their keys.
-    pub fn globs_matching(&self, path: &Path) -> Vec<u64> {
-        self.state.lock().globs.matching(path).collect()
+    /// As [`Globs::matching_within`].
+    pub fn globs_matching(&self, path: &Path, levels: usize) -> Vec<u64> {
+        self.state.lock().globs.matching_within(path, levels).collect()
     }
 
     /// Whether any of the run's sinks has added the path.

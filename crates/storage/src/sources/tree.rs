@@ -225,6 +225,7 @@ pub fn list(
         listing_bytes: if source.only_file().is_some() { 0 } else { key_bytes_max },
         body,
         base: source.base.clone(),
+        given_base: source.given_base.clone(),
         last_folder: Vec::new(),
         first,
         matches,
@@ -273,6 +274,7 @@ pub struct LocalListing {
     listing_bytes: usize,
     body: Body,
     base: PathBuf,
+    given_base: PathBuf,
     /// That of the last match, by the way that the glob took.
     last_folder: Vec<u8>,
     /// The index of the first of `unrecorded`.
@@ -317,8 +319,8 @@ impl LocalListing {
         if header.kind == FileKind::Folder {
             root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
-        if header.kind == FileKind::Symlink {
-            unmatched::check_link(root, &self.base.join(path_from_bytes(&header.path)))?;
+        if header.kind == FileKind::Symlink || header.kind == FileKind::File && self.given_base != self.base {
+            unmatched::check_links(root, &self.given_base.join(path_from_bytes(&header.path)))?;
         }
         let filetree::Body::OnDisk(path, metadata) = body else { return Ok(None) };
         // The glob's own claim doesn't reach where a link leads.

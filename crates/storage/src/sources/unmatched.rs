@@ -28,8 +28,8 @@ fn excuse(path: &Path) -> u64 {
     key_of(&("read in finally", path_bytes(path)))
 }
 
-fn is_unmatched(root: &Root, path: &Path) -> Result<bool> {
-    let globs = root.misses.globs_matching(path);
+fn is_unmatched(root: &Root, path: &Path, levels: usize) -> Result<bool> {
+    let globs = root.misses.globs_matching(path, levels);
     globs.into_iter().try_fold(false, |any, glob| Ok(any || root.identities.lock().was_missing(source_of(glob))?))
 }
 
@@ -40,7 +40,11 @@ pub fn unfollowed(path: &Path) -> Option<PathBuf> {
 
 /// Call it before reading a canonical path or an object.
 pub fn check_read(root: &Root, path: &Path) -> Result<()> {
-    if !is_unmatched(root, path)? {
+    check_within(root, path, usize::MAX)
+}
+
+fn check_within(root: &Root, path: &Path, levels: usize) -> Result<()> {
+    if !is_unmatched(root, path, levels)? {
         return Ok(());
     }
     let mut known = root.identities.lock();
@@ -50,9 +54,19 @@ pub fn check_read(root: &Root, path: &Path) -> Result<()> {
     }
 }
 
-/// Call it before reading through a path that may be a link, which a glob would have matched.
-pub fn check_link(root: &Root, path: &Path) -> Result<()> {
-    unfollowed(path).map_or(Ok(()), |link| check_read(root, &link))
+/// Call it before reading a path that may have links. A glob would have matched one at its end, and gone through one
+/// among its own fixed folders.
+pub fn check_links(root: &Root, path: &Path) -> Result<()> {
+    for (levels, part) in path.ancestors().enumerate().take_while(|_| root.misses.has_globs()) {
+        if let Some(link) = part.is_symlink().then(|| unfollowed(part)).flatten() {
+            match path.strip_prefix(part) {
+                _ if levels == 0 => check_read(root, &link)?,
+                Ok(rest) if rest.iter().all(|name| name != "..") => check_within(root, &link.join(rest), levels)?,
+                _ => {}
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Call it when a glob has matched nothing.
@@ -73,8 +87,9 @@ pub fn check_earlier_reads(root: &Root) -> Result<()> {
     let check = |path: PathBuf| {
         // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
         let is_canonical = || !path.is_absolute() || unfollowed(&path).as_ref() == Some(&path);
-        let has_gone =
-            is_unmatched(root, &path)? && is_canonical() && !root.identities.lock().is_known(excuse(&path))?;
+        let has_gone = is_unmatched(root, &path, usize::MAX)?
+            && is_canonical()
+            && !root.identities.lock().is_known(excuse(&path))?;
         if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
     };
     visit(root, |entry| match entry {

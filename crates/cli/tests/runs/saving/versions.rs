@@ -124,6 +124,16 @@ fn a_missed_glob_notices_a_link_that_comes() {
 }
 
 #[test]
+fn a_missed_glob_notices_that_its_folder_comes_as_a_link() {
+    for source in [SOURCES[0], r#"read_files("./in/**")"#] {
+        let folder = Folder::new();
+        folder.write("data/a", "a");
+        let body = two_looks(&tried(SOURCES[1]), &tried(source));
+        assert_notices(&folder, &body, false, || std::os::unix::fs::symlink("data", folder.path("in")).unwrap());
+    }
+}
+
+#[test]
 fn a_file_that_has_gone_is_noticed_among_many_missed_globs() {
     let folder = Folder::new();
     folder.write("in/199.a", "a");
