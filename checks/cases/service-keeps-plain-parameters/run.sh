@@ -19,12 +19,22 @@ trial() {  # PORT OPTION...
 
     last_keys() { stored "$port" "SELECT value FROM settings WHERE name LIKE 'parameters%'"; }
     before=$(last_keys); printf '%s\n' bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb "$(cat keys)" > next; mv next keys
-    until_ '[ "$(last_keys)" != "$before" ]'; sed -i 2d keys
+    until_ '[ "$(last_keys)" != "$before" ]'; last_keys > two-keys; sed -i 2d keys
     [ "$(submit "$port" p.flow signature=q7Zr0w-old --key old)" = "$old" ] || { echo "expected the key to give its run"; exit 1; }
     api "$port" "runs/$old/program" | grep -q signature=q7Zr0w-old || { echo "expected the API to give the parameters"; exit 1; }
     succeeds "$port" "$(api "$port" "runs/$new/rerun" --json '{}' | jq -r .id)"
     [ "$(grep -c "sig=q7Zr0w-$port" server)" -ge 2 ] || { echo "expected the rerun to have the parameter"; exit 1; }
     stop $LAST
 }
+go_back() {  # PORT OPTION...
+    local port=$1; set -- "$@" --secrets-key-file keys --concurrency 0
+    serve "$@"; until_ '[ "$(last_keys)" != "$(cat two-keys)" ]'; stop $LAST
+    PROGRAM=$OLD serve "$@"; PROGRAM=$OLD submit "$1" p.flow signature=q7Zr0w-back > /dev/null || exit 99; stop $LAST
+    stored "$1" 'SELECT json FROM submissions' | grep -q q7Zr0w-back || exit 99
+    serve "$@"
+    (until_ "! stored $1 'SELECT json FROM submissions' | grep q7Zr0w") ||
+        { echo "expected what 0.4.0 stored after a return to it to be encrypted"; exit 1; }
+}
 trial 7001
 start_postgres runs; start_s3; trial 7002 --database "$POSTGRES/runs" --state s3://test/runs
+go_back 7002 --database "$POSTGRES/runs" --state s3://test/runs

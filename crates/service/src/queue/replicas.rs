@@ -69,10 +69,11 @@ pub fn can_another_start(db: &dyn Db, replica: &str, release: &str) -> Result<bo
     Ok(!db.query(sql, values![replica, format!(",{release},")])?.is_empty())
 }
 
-/// Whether any replica can't start this release's runs.
+/// Whether any replica starts runs, but can't start this release's. One that starts none offers no release.
 pub fn has_other_release(db: &dyn Db) -> Result<bool> {
     let own = format!(",{},", offshoot_orchestrator::protocol::VERSION);
-    Ok(!db.query("SELECT id FROM replicas WHERE instr(releases, ?1) = 0", values![own])?.is_empty())
+    let sql = "SELECT id FROM replicas WHERE releases != '' AND instr(releases, ?1) = 0";
+    Ok(!db.query(sql, values![own])?.is_empty())
 }
 
 pub fn count(db: &dyn Db) -> Result<u32> {
