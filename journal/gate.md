@@ -3,7 +3,7 @@
 `.ci/run` took 47 minutes on 32 cores, and often failed for a busy machine. It had come to go in five stages, with few tests at
 once, because of [those failures](flaky-tests.md). The target is 15 minutes, with every test, seed, lease and release.
 
-All figures are from 32 cores that eight other work trees were using, at a load of 50 to 230. Wall times are therefore long.
+But for [the last runs](#runs-that-passed), all figures are from 32 cores that eight other work trees were using, at a load of 50 to 230. Wall times are therefore long.
 
 ## Where the time went
 
@@ -45,6 +45,16 @@ to 14, under unequal loads. In the quiet phase one test, of `faults::system_call
 
 All four failures came from new rules. One showed that input which is set aside
 [took the disk's reserve](bugs/same-path-wait-fills-disk.md).
+
+## Runs that passed
+
+| Commit | Clone | Machine | Compile | Test | Quiet | Whole |
+|---|---|---|---|---|---|---|
+| `bf25f34f` | Fresh | Busy | 278 s | 666 s | 95 s | 1,039 s |
+| `3d446b41` | Partly built | Less busy | 109 s | 535 s | 100 s | 744 s |
+| `758b7018` | Fresh, with the releases kept | Quiet | 199 s | 505 s | 96 s | 800 s |
+
+In the last, `cargo test` took all of the second phase, with half of the cores idle. A new machine hasn't been timed.
 
 ## What failed, and wrong guesses
 
