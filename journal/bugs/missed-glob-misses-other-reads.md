@@ -13,6 +13,5 @@ Status: fixed
   So a run with many such globs may act on a finding before it fails.
 - **A trap.** A listing told the root of every empty key as read, though it may be a folder's marker, which matches no glob. Those now
   wait for the look that tells them apart.
-- **Links.** A path is matched as its links resolve. A later read is also matched as it is spelt, if a link is its last part or among
-  the glob's fixed folders. What is only reached through any other link counts as another path.
+- **Links** have [an entry of their own](missed-glob-read-through-other-link.md).
 - **Tests.** `checks/cases/missed-glob-misses-other-reads`, and those named `a_missed_glob_*` in `crates/cli/tests/runs`.

@@ -162,7 +162,16 @@ impl Glob {
 
     /// The same where a name that exists beats a wildcard without `*`. `exists` is asked about the paths that decide it,
     /// with a `/` after those that must be folders.
-    pub fn matches_among(&self, path: &[u8], is_folder: bool, mut exists: impl FnMut(&[u8]) -> bool) -> bool {
+    pub fn matches_among(&self, path: &[u8], is_folder: bool, exists: impl FnMut(&[u8]) -> bool) -> bool {
+        self.follows(path, is_folder, &[], exists)
+    }
+
+    /// As [`Self::matches`], where the folders at these levels above the file are links. Its own is level 1.
+    pub fn matches_through(&self, path: &[u8], links: &[usize]) -> bool {
+        self.follows(path, false, links, |_| false)
+    }
+
+    fn follows(&self, path: &[u8], is_folder: bool, links: &[usize], mut exists: impl FnMut(&[u8]) -> bool) -> bool {
         let depth = parts(path).count();
         let end = parts(path).zip(1..).try_fold(self.start(), |mut from, (name, level)| {
             for spelling in self.spellings(&from).into_iter().filter(|spelling| !spelling.contains(&b'*')) {
@@ -172,8 +181,11 @@ impl Glob {
                     self.spell_out(&mut from, spelling, || false);
                 }
             }
-            self.advance_as(&from, name, || is_folder || level < depth)
-                .filter(|_| !self.hides(name) || self.names(&from, name))
+            let next = match links.contains(&(depth - level)) {
+                true => self.advance_through_link(&from, name),
+                false => self.advance_as(&from, name, || is_folder || level < depth),
+            };
+            next.filter(|_| !self.hides(name) || self.names(&from, name))
         });
         end.is_some_and(|end| self.takes_file(&end))
     }

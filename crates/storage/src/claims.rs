@@ -46,19 +46,19 @@ impl Globs {
 
     /// The keys of those that match a path.
     pub fn matching(&self, path: &Path) -> impl Iterator<Item = u64> {
-        self.matching_within(path, usize::MAX)
+        self.matching_through(path, &[])
     }
 
-    /// The same, among those whose base is at most this many levels above it.
-    pub fn matching_within(&self, path: &Path, levels: usize) -> impl Iterator<Item = u64> {
+    /// The same, where the folders at these levels above it are links.
+    pub fn matching_through(&self, path: &Path, links: &[usize]) -> impl Iterator<Item = u64> {
         let from_base = move |base: &Path| {
             let (globs, rest) = (self.0.get(&key(base))?, path.strip_prefix(base).ok()?);
             let parts: Vec<_> = rest.iter().map(offshoot_os::os_str_bytes).collect();
             let (first, rest) = (parts[0], parts.join(&b'/'));
             let likely = (0..=first.len()).filter_map(move |end| globs.get(&first[..end])).flatten();
-            Some(likely.filter(move |(_, glob)| glob.matches(&rest)).map(|(key, _)| *key))
+            Some(likely.filter(move |(_, glob)| glob.matches_through(&rest, links)).map(|(key, _)| *key))
         };
-        path.ancestors().skip(1).take(levels).take_while(|_| !self.is_empty()).filter_map(from_base).flatten()
+        path.ancestors().skip(1).take_while(|_| !self.is_empty()).filter_map(from_base).flatten()
     }
 }
 

@@ -138,9 +138,14 @@ impl Misses {
         !self.state.lock().globs.is_empty()
     }
 
-    /// As [`Globs::matching_within`].
-    pub fn globs_matching(&self, path: &Path, levels: usize) -> Vec<u64> {
-        self.state.lock().globs.matching_within(path, levels).collect()
+    /// Whether the program has any.
+    pub fn has_looks(&self) -> bool {
+        self.dependence.get().is_some()
+    }
+
+    /// As [`Globs::matching_through`].
+    pub fn globs_matching(&self, path: &Path, links: &[usize]) -> Vec<u64> {
+        self.state.lock().globs.matching_through(path, links).collect()
     }
 
     /// Whether any of the run's sinks has added the path.

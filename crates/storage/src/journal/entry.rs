@@ -115,6 +115,11 @@ pub enum Entry<'a> {
     },
     /// Every value that the run's secrets have had, encrypted. It replaces any earlier one. 0.4.0 noted other things here.
     Secrets(Vec<u8>),
+    /// The run has read something by this name, in which the folders at these levels above it were links. Kept in the ledger.
+    Way {
+        path: &'a [u8],
+        links: Vec<usize>,
+    },
 }
 
 impl Entry<'_> {
@@ -140,6 +145,7 @@ impl Entry<'_> {
                 | Self::Placed { .. }
                 | Self::Replaced { .. }
                 | Self::Relinked { .. }
+                | Self::Way { .. }
         )
     }
 }
@@ -237,6 +243,7 @@ impl Summary {
             | Entry::Replaced { .. }
             | Entry::Source { .. }
             | Entry::Listed { .. }
+            | Entry::Way { .. }
             | Entry::Folders(_) => {}
             Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) | Entry::Snapshot(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}

@@ -46,7 +46,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     let file = OpenFile::open(root, &given, identity)?;
     unmatched::check_read(root, &path)?;
     if given != path {
-        unmatched::check_links(root, &given)?;
+        unmatched::note_ways(root, &given)?;
     }
     root.identities.lock().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));

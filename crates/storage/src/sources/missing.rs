@@ -2,7 +2,8 @@
 
 use super::pattern::{is_optional, no_match};
 use super::tree::{LocalGlob, canonical_so_far, matches_of};
-use super::unmatched::{source_of, unfollowed};
+use super::unmatched::source_of;
+use super::ways::unfollowed;
 use super::{Identities, Look, came_or_went};
 use crate::encoding::key_of;
 use crate::error::Result;

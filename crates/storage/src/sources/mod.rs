@@ -15,6 +15,7 @@ pub mod stored;
 mod tape;
 pub mod tree;
 pub mod unmatched;
+mod ways;
 
 pub use identities::{Identities, Look, Matches, came_or_went, changed};
 pub use intake::Intake;

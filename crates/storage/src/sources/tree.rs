@@ -227,6 +227,7 @@ pub fn list(
         base: source.base.clone(),
         given_base: source.given_base.clone(),
         last_folder: Vec::new(),
+        is_behind_link: false,
         first,
         matches,
         unrecorded: Vec::new(),
@@ -277,6 +278,8 @@ pub struct LocalListing {
     given_base: PathBuf,
     /// That of the last match, by the way that the glob took.
     last_folder: Vec<u8>,
+    /// Whether that way has a link.
+    is_behind_link: bool,
     /// The index of the first of `unrecorded`.
     first: u64,
     /// A hash of each match since the last step, and then of the end.
@@ -308,7 +311,9 @@ impl LocalListing {
         folder.clone_into(&mut self.last_folder);
         let place = self.base.join(path_from_bytes(path));
         let mut below = folder_of(&place).ancestors().take_while(|it| it.starts_with(&self.base) && *it != self.base);
-        let Some(link) = below.find(|folder| folder.is_symlink()) else { return Ok(()) };
+        let link = below.find(|folder| folder.is_symlink());
+        self.is_behind_link = link.is_some();
+        let Some(link) = link else { return Ok(()) };
         note_link(self.store.root()?, link, &fs::canonicalize(link).cant("read", link)?)
     }
 
@@ -319,8 +324,8 @@ impl LocalListing {
         if header.kind == FileKind::Folder {
             root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
-        if header.kind == FileKind::Symlink || header.kind == FileKind::File && self.given_base != self.base {
-            unmatched::check_links(root, &self.given_base.join(path_from_bytes(&header.path)))?;
+        if header.kind == FileKind::Symlink || self.is_behind_link || self.given_base != self.base {
+            unmatched::note_ways(root, &self.given_base.join(path_from_bytes(&header.path)))?;
         }
         let filetree::Body::OnDisk(path, metadata) = body else { return Ok(None) };
         // The glob's own claim doesn't reach where a link leads.

@@ -4,15 +4,16 @@
 //! with all such globs: at a finding, as often as that is cheap, and before the run succeeds.
 
 use super::came_or_went;
-use super::tree::canonical_so_far;
+use super::ways::{unfollowed, ways_to};
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::footprint::visit;
 use crate::journal::Entry;
+use crate::own_folder::moved;
 use crate::remote::Fact;
 use crate::root::Root;
 use offshoot_os::path_bytes;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Instant;
 
 /// After a pass, a finding starts no other for this many times as long.
@@ -28,23 +29,18 @@ fn excuse(path: &Path) -> u64 {
     key_of(&("read in finally", path_bytes(path)))
 }
 
-fn is_unmatched(root: &Root, path: &Path, levels: usize) -> Result<bool> {
-    let globs = root.misses.globs_matching(path, levels);
+fn is_unmatched(root: &Root, path: &Path, links: &[usize]) -> Result<bool> {
+    let globs = root.misses.globs_matching(path, links);
     globs.into_iter().try_fold(false, |any, glob| Ok(any || root.identities.lock().was_missing(source_of(glob))?))
-}
-
-/// The place of a link itself, and not of what it leads to.
-pub fn unfollowed(path: &Path) -> Option<PathBuf> {
-    Some(canonical_so_far(path.parent()?).join(path.file_name()?))
 }
 
 /// Call it before reading a canonical path or an object.
 pub fn check_read(root: &Root, path: &Path) -> Result<()> {
-    check_within(root, path, usize::MAX)
+    check_through(root, path, &[])
 }
 
-fn check_within(root: &Root, path: &Path, levels: usize) -> Result<()> {
-    if !is_unmatched(root, path, levels)? {
+fn check_through(root: &Root, path: &Path, links: &[usize]) -> Result<()> {
+    if !is_unmatched(root, path, links)? {
         return Ok(());
     }
     let mut known = root.identities.lock();
@@ -54,17 +50,17 @@ fn check_within(root: &Root, path: &Path, levels: usize) -> Result<()> {
     }
 }
 
-/// Call it before reading a path that may have links. A glob would have matched one at its end, and gone through one
-/// among its own fixed folders.
-pub fn check_links(root: &Root, path: &Path) -> Result<()> {
-    for (levels, part) in path.ancestors().enumerate().take_while(|_| root.misses.has_globs()) {
-        if let Some(link) = part.is_symlink().then(|| unfollowed(part)).flatten() {
-            match path.strip_prefix(part) {
-                _ if levels == 0 => check_read(root, &link)?,
-                Ok(rest) if rest.iter().all(|name| name != "..") => check_within(root, &link.join(rest), levels)?,
-                _ => {}
-            }
+/// Call it before reading a path that may have links. It checks and journals each name that they give it.
+pub fn note_ways(root: &Root, path: &Path) -> Result<()> {
+    let ways = if root.misses.has_looks() { ways_to(path) } else { Vec::new() };
+    // A look passes over a link that the run has added, and so over the names that come before it.
+    for way in ways.into_iter().rev() {
+        if root.misses.is_added(&way.path)? {
+            break;
         }
+        let entry = Entry::Way { path: path_bytes(&way.path), links: way.links.clone() };
+        root.identities.lock().note_once(&root.journal, &entry)?;
+        check_through(root, &way.path, &way.links)?;
     }
     Ok(())
 }
@@ -84,17 +80,17 @@ pub fn check_earlier_reads(root: &Root) -> Result<()> {
     if !root.misses.has_globs() || !root.identities.lock().has_missing() {
         return Ok(());
     }
-    let check = |path: PathBuf| {
+    let check = |path: &Path, links: &[usize]| {
         // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
-        let is_canonical = || !path.is_absolute() || unfollowed(&path).as_ref() == Some(&path);
-        let has_gone = is_unmatched(root, &path, usize::MAX)?
-            && is_canonical()
-            && !root.identities.lock().is_known(excuse(&path))?;
+        let is_spelling = || links.is_empty() && path.is_absolute() && unfollowed(path).as_deref() != Some(path);
+        let has_gone =
+            is_unmatched(root, path, links)? && !is_spelling() && !root.identities.lock().is_known(excuse(path))?;
         if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
     };
     visit(root, |entry| match entry {
-        Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| check(path)),
-        Entry::Remote(Fact::Read(objects)) => objects.iter().try_for_each(|(name, _)| check(name)),
+        Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| check(&path, &[])),
+        Entry::Remote(Fact::Read(objects)) => objects.iter().try_for_each(|(name, _)| check(&name, &[])),
+        Entry::Way { path, links } => check(&moved(path), links),
         _ => Ok(()),
     })
 }

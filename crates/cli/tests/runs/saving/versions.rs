@@ -134,6 +134,32 @@ fn a_missed_glob_notices_that_its_folder_comes_as_a_link() {
 }
 
 #[test]
+fn a_missed_glob_binds_reads_behind_the_links_that_it_enters() {
+    for source in [r#"read("in/link/a")"#, r#"read("short/a")"#, r#"read_files("in/l*/*") | tar()"#] {
+        assert_missed_glob_binds(r#"read_files("in/*/a")"#, source, |folder, is_there| {
+            std::fs::create_dir_all(folder.path("in/deep/er")).unwrap();
+            _ = std::os::unix::fs::symlink("deep/er", folder.path("in/link"));
+            _ = std::os::unix::fs::symlink("in/link", folder.path("short"));
+            if is_there { folder.write("in/link/a", "a") } else { _ = std::fs::remove_file(folder.path("in/link/a")) }
+        });
+    }
+}
+
+#[test]
+fn a_missed_glob_allows_reads_behind_the_links_that_it_passes_over() {
+    let (missing, there) = (tried(r#"read_files("in/**/a")"#), r#"read("in/link/a") | count()"#);
+    for body in [two_looks(&missing, there), two_looks(there, &missing)] {
+        let folder = Folder::new();
+        ["in/other", "data/a"].into_iter().for_each(|name| folder.write(name, "x"));
+        std::os::unix::fs::symlink("../data", folder.path("in/link")).unwrap();
+        let mut run = folder.start_body(&body, "");
+        run.until("it had looked", |events| events.is_complete("first"));
+        folder.release("second");
+        run.succeeds();
+    }
+}
+
+#[test]
 fn a_file_that_has_gone_is_noticed_among_many_missed_globs() {
     let folder = Folder::new();
     folder.write("in/199.a", "a");
