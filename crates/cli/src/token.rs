@@ -48,13 +48,14 @@ pub fn hide(file: Option<&Path>, in_use: &[PathBuf]) -> Result {
     Ok(())
 }
 
-/// A file's folder, if it has no other use. Only a folder's cover outlasts the file's replacement.
+/// The name of a file's folder, if it has no other use. Only a folder's cover outlasts the file's replacement.
 fn own_folder(file: &Path, in_use: &[PathBuf]) -> Option<PathBuf> {
     let real = |path: &Path| std::path::absolute(path).map(|path| destination(&path)).ok();
-    let folder = real(std::path::absolute(file).ok()?.parent()?)?;
+    let name = std::path::absolute(file).ok()?.parent()?.to_owned();
+    let folder = real(&name)?;
     let mut needed = in_use.iter().cloned().chain([".".into(), std::env::temp_dir()]).chain(std::env::home_dir());
     let is_needed = needed.any(|path| real(&path).is_none_or(|path| path.starts_with(&folder)));
-    (!is_needed && !file.is_symlink() && folder.read_dir().ok()?.count() == 1).then_some(folder)
+    (!is_needed && !file.is_symlink() && folder.read_dir().ok()?.count() == 1).then_some(name)
 }
 
 fn warn_of_readable(path: &Path) {

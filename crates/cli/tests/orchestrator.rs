@@ -444,4 +444,31 @@ mod operating {
             .unwrap();
         assert_eq!(site.printed(&url).await, "");
     }
+
+    #[tokio::test]
+    #[ignore = "needs root"]
+    async fn a_token_folder_that_is_replaced_stays_covered() {
+        let (site, _orchestrator, url) = fleet("").await;
+        let _host = site.host(places::binary().as_ref(), &url, "--scratch a").await;
+        let [token, keys, old] = ["token", "keys", "old"].map(|name| site.path(name).display().to_string());
+        let run = async |steps: &str| {
+            let program = format!("treatment main() {{ {{ {steps} }} on engine() | stdout() }}");
+            std::fs::write(site.path("main.flow"), program).unwrap();
+            site.printed(&url).await
+        };
+        let replace =
+            format!("mv {keys} {old}-$$ && mkdir {keys}.new && cp {token} {keys}.new && mv {keys}.new {keys}");
+        let replace = || assert!(std::process::Command::new("sh").args(["-c", &replace]).status().unwrap().success());
+        replace();
+        assert_eq!(run(&format!(r#"exec(["cat", "{keys}/token"], check: false)"#)).await, "");
+
+        let wait = format!("touch {old}-began; until [ -e {old}-done ] && [ ! -e {keys}/token ]; do sleep 0.01; done");
+        let running = format!(r#"exec(["sh", "-c", "{wait}; echo covered"])"#);
+        let (printed, ()) = tokio::join!(run(&running), async {
+            eventually("its start", async || site.path("old-began").exists()).await;
+            replace();
+            std::fs::write(site.path("old-done"), "").unwrap();
+        });
+        assert_eq!(printed, "covered\n");
+    }
 }

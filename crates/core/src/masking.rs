@@ -6,6 +6,11 @@ use bytes::Bytes;
 pub type Mask = Box<dyn Fn(Bytes) -> Bytes + Send>;
 pub type MakeMask = fn(&[Bytes]) -> Mask;
 
+/// Without one that is unknown. Engines have masked that, and `finally` must still be told how the run has ended.
+pub(crate) fn known(secrets: &crate::Secrets) -> Vec<Bytes> {
+    secrets.values().filter(|value| *value != offshoot_graph::UNKNOWN_SECRET).cloned().collect()
+}
+
 pub(crate) struct KnownSecrets {
     values: Vec<Bytes>,
     make_mask: MakeMask,

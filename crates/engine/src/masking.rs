@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use offshoot_commands::{SecretForms, masked};
 use offshoot_core::{Outcome, Secrets};
+use offshoot_graph::UNKNOWN_SECRET;
 use offshoot_run::secret_history::{Recalled, SecretHistory};
 use offshoot_storage::Store;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ pub fn make_mask(secrets: &[Bytes]) -> offshoot_core::Mask {
 }
 
 /// Adds the values that have since been replaced, at places that no parameter can name, and notes the present ones.
-/// A root that `only_ends` the run gives no saved data to any command, so it can do without them.
+/// A root that `only_ends` the run isn't refused for the lack of them, which would leave its clean-up undone. It masks everything.
 pub fn with_earlier_secrets(
     mut secrets: Secrets,
     history: Option<SecretHistory>,
@@ -26,7 +27,7 @@ pub fn with_earlier_secrets(
 ) -> Result<Secrets, String> {
     let Some(history) = history else { return Ok(secrets) };
     let Recalled { earlier, note } = match history.recall(store.secrets_note(), &secrets) {
-        Err(_) if only_ends => return Ok(secrets),
+        Err(_) if only_ends => Recalled { earlier: vec![UNKNOWN_SECRET.into()], note: None },
         recalled => recalled.map_err(|error| error.to_string())?,
     };
     if let Some(note) = note {
@@ -36,9 +37,21 @@ pub fn with_earlier_secrets(
     Ok(secrets)
 }
 
+/// Hides secrets in the run's last message. Its start may be what the root was `told` of the run's end, which holds no data.
+pub fn masked_ending(message: String, told: &str, secrets: &[Bytes]) -> String {
+    if !secrets.iter().any(|secret| secret == UNKNOWN_SECRET) {
+        return masked_message(message.into(), &SecretForms::new(secrets).into());
+    }
+    let withheld = "all else is withheld, since a secret has changed and the run's key is missing";
+    match message.strip_prefix(told) {
+        Some("") => message,
+        _ => format!("{told}\n{withheld}").trim_start().into(),
+    }
+}
+
 /// Hides secrets in a failure's message, which may quote data. A quotation that was cut short may end in the start
 /// of one.
-pub fn masked_message(message: Bytes, forms: &Arc<SecretForms>) -> String {
+fn masked_message(message: Bytes, forms: &Arc<SecretForms>) -> String {
     const CUT: &str = "\"...";
     // A whole secret may hold that mark.
     let message = String::from_utf8_lossy(&masked(message, forms)).into_owned();

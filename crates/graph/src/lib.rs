@@ -45,3 +45,7 @@ pub use release::Release;
 pub use stream_digest::{StreamDigest, digest_on_this_platform};
 pub use types::{Shape, Type};
 pub use value::Value;
+
+/// Among a run's secrets, it stands for those whose values can't be had. Any text may hold them, so all is masked.
+/// No real secret has a zero byte.
+pub const UNKNOWN_SECRET: &[u8] = b"\0";

@@ -79,29 +79,6 @@ pub fn is_root_on_linux() -> bool {
     false
 }
 
-/// Makes a folder read as empty to this process and all that it starts. It takes root, on Linux. Call it
-/// before any thread starts.
-pub fn cover_folder(path: &Path) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        let (no_text, no_data) = (std::ptr::null(), std::ptr::null());
-        // SAFETY: each pointer is null or to a live string. Mounts made from now on stay out of the parent's view.
-        let has_failed = unsafe {
-            libc::unshare(libc::CLONE_NEWNS) != 0
-                || libc::mount(no_text, c"/".as_ptr(), no_text, libc::MS_REC | libc::MS_SLAVE, no_data) != 0
-        };
-        if has_failed {
-            return Err(io::Error::last_os_error());
-        }
-        Ok(rustix::mount::mount("none", path, "tmpfs", rustix::mount::MountFlags::RDONLY, None)?)
-    }
-    #[cfg(not(target_os = "linux"))]
-    {
-        _ = path;
-        Err(io::ErrorKind::Unsupported.into())
-    }
-}
-
 /// Ends when SIGUSR1 comes, which on Windows is never. Must be called within a tokio runtime.
 pub fn user_signal() -> io::Result<impl Future<Output = ()>> {
     #[cfg(unix)]

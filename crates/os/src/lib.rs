@@ -5,6 +5,7 @@
 mod access;
 mod clock;
 mod cloud;
+mod cover;
 mod files;
 mod handle;
 mod heap;
@@ -35,6 +36,7 @@ pub use access::{
 };
 pub use clock::now;
 pub use cloud::is_metadata_address;
+pub use cover::{cover_folder, renew_cover};
 pub use files::{
     FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,
     private_file_options, punch_hole, rename_to_free_name, replace_private_file, set_file_mode, start_writeback,
@@ -42,9 +44,7 @@ pub use files::{
 };
 pub use handle::PathHandle;
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
-pub use host::{
-    cover_folder, follow_program, has_mount_below, is_root_on_linux, keep_to_itself, usable_memory_bytes, user_signal,
-};
+pub use host::{follow_program, has_mount_below, is_root_on_linux, keep_to_itself, usable_memory_bytes, user_signal};
 pub use locks::{NameLock, try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
 pub use machine::{boot_id, disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};
 pub use memory::{ResidentSize, map_code_sparingly, peak_rss_bytes, release_code_pages};

@@ -338,6 +338,7 @@ impl Attempt {
         let mounted = Box::pin(self.lay_out_mounted(folder, &mut feeds)).await?;
         self.bring_back(folder.lasting.as_ref()).await?;
         let basis = Box::pin(checkpoint::await_basis(self, &mut feeds)).await?;
+        cover_token()?;
         if self.spec.worker {
             let inbox = Inbox { feeds, reads: [stdout_reads, stderr_reads, file_reads], shared: None };
             return Box::pin(self.run_item(folder, &argvs[0], files, keep, inbox)).await;
@@ -468,6 +469,11 @@ impl Attempt {
             (self.events)(self.id, event);
         }
     }
+}
+
+/// It comes before an attempt's processes, and before the namespaces in which they will run.
+fn cover_token() -> Step<()> {
+    offshoot_os::renew_cover().map_err(|error| trouble("its host's token can't be hidden from it", error))
 }
 
 fn broken_pipe(error: io::Error) -> CommandOutcome {

@@ -36,6 +36,8 @@ pub struct SecretForms {
     wrapped: Vec<Vec<Wrapped>>,
     fragments: Fragments,
     openings: Openings,
+    /// Some secret is unknown, so any text may be it.
+    pub(super) hides_all: bool,
 }
 
 #[derive(Default)]
@@ -84,11 +86,12 @@ impl SecretForms {
             word.add_to(&mut openings);
             wrapped[usize::from(word.first_byte())].push(word);
         }
-        Self { forms, starts, wrapped, fragments, openings }
+        let hides_all = secrets.iter().any(|secret| secret == offshoot_graph::UNKNOWN_SECRET);
+        Self { forms, starts, wrapped, fragments, openings, hides_all }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.forms.is_empty()
+        self.forms.is_empty() && !self.hides_all
     }
 
     /// How many of the first bytes can start no form.

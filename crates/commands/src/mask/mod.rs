@@ -59,8 +59,20 @@ impl Mask {
         if self.forms.is_empty() {
             return data;
         }
+        if self.forms.hides_all && !data.is_empty() {
+            return self.withhold(data.len());
+        }
         self.open.extend_from_slice(&data);
         self.give(Next::More)
+    }
+
+    fn withhold(&mut self, bytes: usize) -> Bytes {
+        self.has_hidden = true;
+        match std::mem::replace(&mut self.hiding, true) {
+            _ if self.keeps_length => vec![MASK[0]; bytes].into(),
+            false => MASK.into(),
+            true => Bytes::new(),
+        }
     }
 
     /// Gives the rest. The start of a secret is hidden too, as the command may have been killed while printing it. If

@@ -157,7 +157,7 @@ impl Coordinator {
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
             arguments: run.arguments,
-            mask: (setup.make_mask)(&Vec::from_iter(run.secrets.values().cloned())),
+            mask: (setup.make_mask)(&crate::masking::known(&run.secrets)),
             secrets: run.secrets,
             saving: None,
             departing: Deadlines::default(),

@@ -51,6 +51,8 @@ pub struct Live {
     standing: Standing,
     leases: LeaseThread,
     secrets: Vec<bytes::Bytes>,
+    /// How the run had ended before this root, if it had.
+    told: String,
     is_served: bool,
     /// The URL of the state, if the root reports there.
     reports_to: Option<String>,
@@ -180,6 +182,10 @@ impl Live {
         let records = root.records.take().map(Records::read).transpose().map_err(cannot("copy the journal"))?;
         let is_endless = program.may_be_endless();
         let (has_finally, has_secrets) = (program.finally.is_some(), !secrets.is_empty());
+        if has_finally && secrets.iter().any(|secret| secret == offshoot_graph::UNKNOWN_SECRET) {
+            crate::warn("a secret has changed and the run's key is missing, so all that `finally` logs is masked");
+        }
+        let told = launch.ended.as_ref().map(|ended| ended.message.clone()).unwrap_or_default();
         let has_login = launch.was_given_login;
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
@@ -267,6 +273,7 @@ impl Live {
                 standing,
                 leases,
                 secrets,
+                told,
                 is_served: launch.is_served,
                 reports_to,
                 has_finally,
@@ -292,6 +299,7 @@ impl Live {
             standing,
             leases: _leases,
             secrets,
+            told,
             is_served,
             reports_to,
             has_finally,
@@ -361,8 +369,7 @@ impl Live {
             interruption.judge(&outcome);
         }
         let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
-        let forms = Arc::new(offshoot_commands::SecretForms::new(&secrets));
-        outcome.message = crate::masking::masked_message(outcome.message.into(), &forms);
+        outcome.message = crate::masking::masked_ending(outcome.message, &told, &secrets);
         // The service sends what is left after a failure.
         _ = reporting::send();
         if let Some(Err(error)) = checkpoints.filter(|_| outcome.status == Status::Succeeded).map(|all| all.clear()) {

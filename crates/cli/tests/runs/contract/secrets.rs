@@ -112,6 +112,33 @@ fn without_its_key_a_run_goes_on_only_with_the_secrets_that_it_last_had() {
 }
 
 #[test]
+fn a_cancel_with_a_changed_secret_and_no_key_cleans_up_and_shows_no_earlier_value() {
+    let program = r#"treatment main(word: Secret) {
+        sh('''echo "$WORD" > "$LC_TEST_FOLDER/saved"; hold go''', env: { WORD: word })
+    }
+    treatment finally(status: String, reason: String) {
+        sh('''cp "$LC_TEST_FOLDER/saved" .; cat saved >&2; echo "$HOW" > "$LC_TEST_FOLDER/tidied"; ENDING''',
+            env: { HOW: "{status}: {reason}" }) on engine()
+            | lines() | filter(line => to_int(line) > 0) | each(line => exec(["echo", line]))
+    }"#;
+    for ending in ["exit 1", "cat saved"] {
+        let folder = Folder::new();
+        let program = program.replace("ENDING", ending);
+        folder.write("word", "q7Zr0wXk3mPv");
+        let mut run = folder.start(&program, "word=file:word --lease 1s");
+        run.until_held("go", 1);
+        let (state, _) = run.crash();
+        folder.write("word", "second-one");
+        let mut cancel = folder.command(env!("CARGO_BIN_EXE_offshoot"));
+        let output = cancel.args(["cancel", &state]).env("XDG_CONFIG_HOME", folder.path("elsewhere")).output().unwrap();
+        assert_hidden("a message", &[output.stdout, output.stderr.clone()].concat());
+        assert_eq!(folder.text("tidied"), "cancelled: the run was cancelled\n");
+        folder.files(&state).iter().for_each(|path| assert_hidden(path, &folder.read(&format!("{state}/{path}"))));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("key is missing"));
+    }
+}
+
+#[test]
 fn resume_reads_a_secret_again() {
     let program = r#"treatment main(word: Secret) {
         sh('''[ "$WORD" = right ]; printf '<%s>' "$WORD"''', env: { WORD: word }) on engine() | write("out")
