@@ -29,6 +29,8 @@ Gone are `sightings.rs` with its search of every record and stored stream, `secr
 | One data key, wrapped for each holder? | It is the usual way. | No: a leaked old token would open that key, and so the renewed one. Each note is sealed anew. |
 | Guesses at a weak secret | Any test of "unchanged" allows them. | PBKDF2 with 50,000 rounds. The notes for `--reuse` already allowed them, with a fast hash. |
 | A lost key for parameters | Refuse the run, as for secrets. | Only a first root needs them, so a run that has begun goes on, and runs its `finally`. |
+| A submission's digest allowed guesses at its parameters | Key the hash. Store none, and compare the decrypted submission. | The last: nothing more has to follow a change of the key. A repeat whose key is lost is refused by name. |
+| A failed command's files stay on other machines | Send them to the bucket. Have each machine sweep. Encrypt them with a key that is in the bucket. | The last: a success removes 32 bytes, and no machine has to be reached. |
 | A replaced key for parameters | Keep the old line until its runs expire. | They are encrypted anew, since a success keeps them for a rerun. |
 
 ## What it costs

@@ -1,11 +1,10 @@
 # digest-allows-guessing-parameters
 
-Status: open
-Part: 1
-Summary: A copy of the service's database allows guesses at a run's short parameters, although they are encrypted.
+Status: fixed
 
 - **Found by** a model, testing [the rule for secrets](../rule-secrets.md).
-- **How it showed.** By reading: `runs.digest` is a plain hash of the submission with its parameters, and the rest of that is stored beside it.
-  The manual says that a copy of the database gives none away. `Secret`s aren't in the hash.
-- **Cause.** The digest tells a repeat from another use of a key. A keyed one must outlast a change or loss of the service's key, and
-  agree with earlier replicas and the notes in the bucket.
+- **How it showed.** By reading: `runs.digest` was a plain hash of the submission with its parameters, and the rest of that is stored beside it.
+- **Fix.** A run with parameters has no stored digest: a repeat is compared with the decrypted submission. The pass that encrypts parameters
+  removes earlier digests. A key's note in the bucket has its digest encrypted, but one that 0.4.0 wrote stays until its run expires.
+  While a replica of an earlier release is there, digests are still stored, since it would refuse a repeat without one.
+- **Test.** `checks/cases/service-keeps-plain-parameters`.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # No file of a service, and no dump of its database, may show a succeeded run's signed URL. A run that 0.4.0 left queued is
-# covered too. Its parameters must still serve a rerun, after the key has been replaced.
+# covered too, as is any hash. Its parameters must still serve a rerun, after the key has been replaced.
 . "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 OLD=${OFFSHOOT_616DB0AB:-}; [ -x "$OLD" ] || exit 99
 mkdir site; echo content > site/file
@@ -21,6 +21,11 @@ trial() {  # PORT OPTION...
     before=$(last_keys); printf '%s\n' bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb "$(cat keys)" > next; mv next keys
     until_ '[ "$(last_keys)" != "$before" ]'; last_keys > two-keys; sed -i 2d keys
     [ "$(submit "$port" p.flow signature=q7Zr0w-old --key old)" = "$old" ] || { echo "expected the key to give its run"; exit 1; }
+    submit "$port" p.flow signature=other --key old 2>&1 | grep -q 'another request' || { echo "expected other parameters to be refused"; exit 1; }
+    keyed=$(submit "$port" p.flow signature=1 --key new); succeeds "$port" "$keyed"
+    [ "$(submit "$port" p.flow signature=1 --key new)" = "$keyed" ] && ! submit "$port" p.flow --key new signature=2 ||
+        { echo "expected a new key to give its run, and only with its parameters"; exit 1; }
+    ! stored "$port" 'SELECT digest FROM runs' | grep -E '[0-9a-f]{64}' || { echo "expected no hash of any parameters"; exit 1; }
     api "$port" "runs/$old/program" | grep -q signature=q7Zr0w-old || { echo "expected the API to give the parameters"; exit 1; }
     succeeds "$port" "$(api "$port" "runs/$new/rerun" --json '{}' | jq -r .id)"
     [ "$(grep -c "sig=q7Zr0w-$port" server)" -ge 2 ] || { echo "expected the rerun to have the parameter"; exit 1; }

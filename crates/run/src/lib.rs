@@ -6,6 +6,7 @@ mod briefing;
 pub mod cache;
 mod changes;
 mod error;
+pub mod failure_key;
 pub mod folder;
 pub mod group;
 mod options;

@@ -110,7 +110,7 @@ impl SecretHistory {
     }
 }
 
-fn cipher(key: &Key) -> RandomizedNonceKey {
+pub(crate) fn cipher(key: &Key) -> RandomizedNonceKey {
     RandomizedNonceKey::new(&AES_256_GCM, key).expect("it has 256 bits")
 }
 

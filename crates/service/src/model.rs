@@ -153,6 +153,10 @@ impl Submission {
         self.upload.iter().chain(&self.upload_index)
     }
 
+    pub(crate) fn has_parameters(&self) -> bool {
+        !self.parameters.is_empty() || !self.encrypted_parameters.is_empty()
+    }
+
     pub(crate) fn arguments(&self) -> Vec<String> {
         self.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect()
     }

@@ -5,7 +5,6 @@ use crate::state::StateArg;
 use offshoot_commands::{Surroundings, unpack_folders};
 use offshoot_engine::Remains;
 use std::ffi::OsString;
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::process::ExitStatus;
@@ -28,9 +27,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result {
     let remains = choose(Remains::all(args.state.existing()?), args.name.as_deref())?;
-    let unreadable = Error::failed_to("read what the step has left");
-    let text = std::fs::read(&remains.surroundings).map_err(&unreadable)?;
-    let mut surroundings: Surroundings = serde_json::from_slice(&text).map_err(|error| unreadable(error.into()))?;
+    let mut surroundings = remains.surroundings().map_err(Error::failed_to("read what the step has left"))?;
     surroundings.image.take_if(|_| args.ignore_images);
     say!(
         "this is a copy of what `{}` left, which is removed afterwards. It failed in:\n{}",
@@ -51,7 +48,7 @@ pub fn run(args: Args) -> Result {
 fn open(remains: &Remains, surroundings: &Surroundings, folder: &Path, argv: &[OsString]) -> io::Result<ExitStatus> {
     let (root, scratch) = (folder.canonicalize()?.join("step"), folder.join("image"));
     offshoot_os::create_private_dir(&scratch)?;
-    match unpack_folders(File::open(&remains.folders)?, &root) {
+    match unpack_folders(&remains.folders()?[..], &root) {
         Err(error) if surroundings.gaps.is_empty() => return Err(error),
         Err(error) => say!("files are missing: {error}"),
         Ok(()) => {}

@@ -5,6 +5,7 @@
 
 use offshoot_core::Outcome;
 use offshoot_run::Record;
+use offshoot_run::failure_key::FailureKey;
 use offshoot_run::folder::FAILED;
 use offshoot_storage::Store;
 use std::path::Path;
@@ -13,9 +14,10 @@ use std::path::Path;
 const MARK: &[u8] = b"\x7fconcluded ";
 
 /// It takes one step, so a later root finds either all of the run's work or its success.
-/// What failed commands have left in the `local` folder goes first, since it has their arguments and inputs.
-pub fn replace_records(store: &Store, local: &Path, success: &Outcome) {
-    if let Err(error) = offshoot_filetree::remove_tree(&local.join(FAILED)) {
+/// What failed commands have left goes first, here and on other machines, since it has their arguments and inputs.
+pub fn replace_records(store: &Store, place: &Path, local: &Path, success: &Outcome) {
+    let elsewhere = FailureKey::url(place).as_deref().map_or(Ok(()), FailureKey::remove);
+    if let Err(error) = offshoot_filetree::remove_tree(&local.join(FAILED)).and(elsewhere) {
         crate::warn(format!("cannot remove the failed commands' folders from the run's state: {error}"));
     }
     let record = [MARK, &serde_json::to_vec(success).expect("an outcome is plain data")].concat();

@@ -206,7 +206,8 @@ impl Live {
 
         // A service keeps the echo in a file, so the limit is for that too.
         let log_writer = LogWriter::open(&root.state, launch.log_bytes_max, launch.is_served);
-        let mut log_writer = log_writer.map_err(cannot("write in the state folder"))?.timed().hiding(&secrets);
+        let log_writer = log_writer.map_err(cannot("write in the state folder"))?;
+        let mut log_writer = log_writer.timed().hiding(&secrets).for_state_at(&root.place);
         let mut events = root.presence().events.try_clone().map_err(cannot("write in the state folder"))?;
         let mut events_copy = launch.events;
         if is_endless {
@@ -376,7 +377,7 @@ impl Live {
             crate::warn(format!("cannot remove the commands' checkpoints: {error}"));
         }
         if outcome.status == Status::Succeeded && is_confidential {
-            super::conclusion::replace_records(&root.store, &root.state, &outcome);
+            super::conclusion::replace_records(&root.store, &root.place, &root.state, &outcome);
         }
         if outcome.status == Status::Succeeded
             && let Err(error) =

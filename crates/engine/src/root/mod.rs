@@ -285,7 +285,7 @@ impl Successor {
         })?;
         if let Some(success) = success {
             // The last root may have died before the earlier records had left the bucket.
-            conclusion::replace_records(&store, &folder::local(&state), &success);
+            conclusion::replace_records(&store, &state, &folder::local(&state), &success);
             offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(unreadable)?;
             return Err(success.into());
         }

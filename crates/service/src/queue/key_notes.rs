@@ -5,9 +5,12 @@
 //! second run. A note is written before its row, and removed before it too.
 
 use super::rows::Key;
+use super::secrets::Keys;
 use crate::{Error, Result, ServeOptions};
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
+
+const OWNER: &str = "key note";
 
 pub struct KeyNote {
     url: String,
@@ -16,6 +19,7 @@ pub struct KeyNote {
 #[derive(Serialize, Deserialize)]
 struct Content {
     id: String,
+    /// It is encrypted if it would allow guesses at parameters.
     digest: String,
 }
 
@@ -26,11 +30,13 @@ impl KeyNote {
     }
 
     /// Names the key's run unless it has one, and gives whichever was named first.
-    pub fn propose(&self, id: String, digest: &str) -> Result<String> {
-        let content = serde_json::to_vec(&Content { id, digest: digest.into() }).expect("a note is plain data");
+    pub fn propose(&self, id: String, digest: &str, keys: &Keys, encrypts: bool) -> Result<String> {
+        let stored = if encrypts { keys.encrypt(OWNER, digest)? } else { digest.into() };
+        let content = serde_json::to_vec(&Content { id, digest: stored }).expect("a note is plain data");
         notes::write_if_new(&self.url, content).map_err(unavailable)?;
         let first = self.read()?.ok_or_else(|| unavailable("it has just been removed"))?;
-        if first.digest == digest { Ok(first.id) } else { Err(Key::conflict(&first.id)) }
+        let first_digest = keys.decrypt(OWNER, &first.digest).unwrap_or(first.digest);
+        if first_digest == digest { Ok(first.id) } else { Err(Key::conflict(&first.id)) }
     }
 
     /// Frees the key, unless a later run has it.

@@ -132,6 +132,10 @@ impl Request {
         matches!(self, Self::Submit(submission) if submission.supersede)
     }
 
+    fn has_parameters(&self) -> bool {
+        matches!(self, Self::Submit(submission) if submission.has_parameters())
+    }
+
     fn digest(&self) -> String {
         match self {
             Self::Submit(submission) => submission.digest(),
@@ -293,13 +297,9 @@ impl Queue {
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
     pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<Key>) -> Result<(Run, bool)> {
-        let digest = request.digest();
-        let repeat = {
-            let (key, digest) = (key.clone(), digest.clone());
-            move |db: &dyn Db| rows::repeat(db, key.as_ref(), &digest)
-        };
-        if let Some(row) = self.database.read(repeat).await? {
-            return Ok((self.answer_repeat(row, request.upload(), request.supersedes()).await?, false));
+        let (digest, has_parameters, sought) = (request.digest(), request.has_parameters(), key.clone());
+        if let Some(row) = self.database.read(move |db| rows::with_key(db, sought.as_ref())).await? {
+            return Ok((self.answer_repeat(row, &digest, request.upload(), request.supersedes()).await?, false));
         }
         if let Request::Submit(submission) = &request {
             self.check_reuse(submission, &owner.team).await?;
@@ -317,8 +317,9 @@ impl Queue {
         })
         .await?;
         let (upload, supersedes) = (request.upload(), request.supersedes());
-        let (id, refusal) = self.choose_id(key.as_ref(), &digest, &owner.team).await?;
-        let (mut new, queued_max) = (self.describe(id.clone(), &request, owner, key, digest)?, self.options.queue);
+        let (id, refusal) = self.choose_id(key.as_ref(), &digest, has_parameters, &owner.team).await?;
+        let (mut new, queued_max) =
+            (self.describe(id.clone(), &request, owner, key, digest.clone())?, self.options.queue);
         drop(request);
         if let Some(group) = &new.group {
             let members =
@@ -333,6 +334,9 @@ impl Queue {
         let may_start = self.is_shared() && !self.has_backlog.load(Ordering::Relaxed) && !self.room.is_full().await;
         let claimer = may_start.then(|| self.clone());
         let insert = move |db: &dyn Db, _: &str| {
+            if has_parameters && parameters::may_withhold_digests(db)? {
+                new.digest = parameters::WITHHELD.into();
+            }
             let (row, is_new) = rows::insert(db, new, queued_max)?;
             // Only now, since a request with the same key may just have been accepted.
             refusal.filter(|_| is_new).map_or(Ok(()), Err)?;
@@ -348,7 +352,7 @@ impl Queue {
             self.try_to_note_cancel(&row).await?;
         }
         if !is_new {
-            return Ok((self.answer_repeat(row, upload, supersedes).await?, false));
+            return Ok((self.answer_repeat(row, &digest, upload, supersedes).await?, false));
         }
         self.metrics.accepted.inc();
         self.note_place(&row.run).await?;
@@ -365,9 +369,17 @@ impl Queue {
     }
 
     /// The earlier request may have failed before all that confirms a run was done.
-    async fn answer_repeat(self: &Arc<Self>, row: Row, upload: Option<Submission>, supersedes: bool) -> Result<Run> {
+    async fn answer_repeat(
+        self: &Arc<Self>,
+        row: Row,
+        digest: &str,
+        upload: Option<Submission>,
+        supersedes: bool,
+    ) -> Result<Run> {
         let Row { run, edition, .. } = self.located(row.clone());
-        if let Some((earlier, new)) = self.submission(&run.id).await?.zip(upload) {
+        let earlier = self.submission(&run.id).await?;
+        self.check_same_request(&row, earlier.as_ref(), digest)?;
+        if let Some((earlier, new)) = earlier.zip(upload) {
             self.check_same_upload(run.clone(), edition, earlier, new).await?;
         }
         if self.is_shared() {
@@ -388,15 +400,24 @@ impl Queue {
     }
 
     /// A new one, unless an earlier request had the key. It comes with a refusal if the database should know that run.
-    async fn choose_id(&self, key: Option<&Key>, digest: &str, team: &str) -> Result<(String, Option<Error>)> {
+    async fn choose_id(
+        self: &Arc<Self>,
+        key: Option<&Key>,
+        digest: &str,
+        has_parameters: bool,
+        team: &str,
+    ) -> Result<(String, Option<Error>)> {
         let fresh = random_hex(ID_BYTES)?;
         self.new_ids.add(&fresh);
         let Some(note) = KeyNote::of(&self.options, key) else { return Ok((fresh, None)) };
         let (digest, asker, queued_max) = (digest.to_owned(), team.to_owned(), self.options.queue);
         // So that a full queue leaves no note.
-        self.database.read(move |db| shares::check_room(db, &asker, queued_max)).await?;
-        let proposed = fresh.clone();
-        let id = blocking(move || note.propose(proposed, &digest)).await?;
+        let look = move |db: &dyn Db| {
+            shares::check_room(db, &asker, queued_max)?;
+            Ok(has_parameters && parameters::may_withhold_digests(db)?)
+        };
+        let (encrypts, proposed, queue) = (self.database.read(look).await?, fresh.clone(), self.clone());
+        let id = blocking(move || note.propose(proposed, &digest, &queue.keys, encrypts)).await?;
         let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
         let refusal = Error::Conflict(format!(
             "this idempotency key is that of run {id}, which a restore of the database has forgotten. Whatever it has done \

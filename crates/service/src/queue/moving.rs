@@ -125,9 +125,10 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving) -> R
         }
         for submission in submission {
             let stored = Submission::from_stored(&submission.get::<String>("json")?);
+            if stored.as_ref().is_ok_and(Submission::has_parameters) {
+                run[0].set("digest", super::parameters::WITHHELD.to_owned());
+            }
             if let Ok(plain) = stored.and_then(|stored| queue.keys.decrypt_parameters(&row.run.id, stored)) {
-                // An earlier release's may have been of another form.
-                run[0].set("digest", plain.digest());
                 submission.set("json", queue.keys.encrypt_parameters(&row.run.id, plain)?.to_stored());
             }
         }

@@ -11,11 +11,18 @@ use std::sync::Arc;
 
 /// A setting with a hash of the keys with which all parameters were last encrypted anew.
 pub(super) const LAST_KEYS: &str = "parameters' keys";
+/// Stands for the digest of a submission with parameters, which would allow guesses at them.
+pub(super) const WITHHELD: &str = "withheld";
 /// Each may have some MiB.
 const SUBMISSIONS_AT_ONCE: usize = 16;
 
 fn owner(id: &str) -> String {
     format!("{id} parameters")
+}
+
+/// A replica of an earlier release tells a repeat by the digest alone. [`keep_encrypted`] waits until it has left.
+pub(super) fn may_withhold_digests(db: &dyn Db) -> Result<bool> {
+    Ok(!replicas::has_other_release(db)?)
 }
 
 impl Keys {
@@ -64,7 +71,9 @@ pub async fn keep_encrypted(queue: Arc<Queue>) {
 /// The hash of the keys with which all parameters are encrypted, if they are.
 pub(super) fn keys_of_all(db: &dyn Db) -> Result<Option<String>> {
     // An earlier release may have stored some since the last pass. Within a text, these quotes would be escaped.
-    let plain = db.query(r#"SELECT id FROM submissions WHERE json LIKE '%"parameters":{"%' LIMIT 1"#, &[])?;
+    let sql = r#"SELECT id FROM submissions JOIN runs USING (id) WHERE json LIKE '%"parameters":{"%'
+        OR digest != ?1 AND json LIKE '%"(parameters)":"%' LIMIT 1"#;
+    let plain = db.query(sql, values![WITHHELD])?;
     Ok(setting(db, LAST_KEYS)?.filter(|_| plain.is_empty()))
 }
 
@@ -85,10 +94,9 @@ fn encrypt_batch(db: &dyn Db, keys: &Keys, after: &str) -> Result<Option<String>
     let sql = "SELECT id, json FROM submissions WHERE id > ?1 ORDER BY id LIMIT ?2";
     let mut batch = db.tuples::<(String, String)>(sql, values![after, SUBMISSIONS_AT_ONCE])?;
     for (id, json) in &batch {
-        let plain = Submission::from_stored(json).and_then(|stored| keys.decrypt_parameters(id, stored));
-        let Some(plain) = plain.ok().filter(|it| !it.parameters.is_empty()) else { continue };
-        // Before version 3 it was of another form, and a repeat was compared with the submission itself.
-        db.execute("UPDATE runs SET digest = ?2 WHERE id = ?1 AND digest != ?2", values![id, plain.digest()])?;
+        let Some(stored) = Submission::from_stored(json).ok().filter(Submission::has_parameters) else { continue };
+        db.execute("UPDATE runs SET digest = ?2 WHERE id = ?1 AND digest != ?2", values![id, WITHHELD])?;
+        let Ok(plain) = keys.decrypt_parameters(id, stored) else { continue };
         let stored = keys.encrypt_parameters(id, plain)?.to_stored();
         db.execute("UPDATE submissions SET json = ?2 WHERE id = ?1", values![id, stored])?;
     }

@@ -1,6 +1,7 @@
-//! Tells a repeated submission from one that has the same key and other sources.
+//! Tells a repeated submission from one that has the same key and other parameters or sources.
 
 use super::Queue;
+use super::rows::{Key, Row};
 use crate::contents::Contents;
 use crate::model::{Run, Submission};
 use crate::outputs::Outputs;
@@ -12,6 +13,13 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 impl Queue {
+    /// A row's digest may be withheld, and before version 3 it was of another form.
+    pub(super) fn check_same_request(&self, row: &Row, earlier: Option<&Submission>, digest: &str) -> Result {
+        let decrypt = |stored: &Submission| self.keys.decrypt_parameters(&row.run.id, stored.clone());
+        let is_same = row.digest == digest || earlier.map(decrypt).transpose()?.is_some_and(|it| it.digest() == digest);
+        if is_same { Ok(()) } else { Err(Key::conflict(&row.run.id)) }
+    }
+
     /// An upload may differ from the `earlier` one, which `run` has, only by that run's own downloaded outputs. A request
     /// with no upload only asks for the run.
     pub(super) async fn check_same_upload(

@@ -27,6 +27,7 @@ pub struct Row {
     pub run: Run,
     pub number: i64,
     pub key: Option<Key>,
+    /// Its request's, or [`WITHHELD`](super::parameters::WITHHELD).
     pub digest: String,
     /// That which accepted it, or this one if that is later.
     pub edition: Release,
@@ -257,24 +258,19 @@ pub fn is_any_queued_before(db: &dyn Db, time: f64) -> Result<bool> {
 }
 
 /// The run that an earlier request with this key made.
-pub fn repeat(db: &dyn Db, key: Option<&Key>, digest: &str) -> Result<Option<Row>> {
+pub fn with_key(db: &dyn Db, key: Option<&Key>) -> Result<Option<Row>> {
     let Some(Key(key)) = key else { return Ok(None) };
-    // Before version 3, a key was stored without its team, and a digest covered the upload.
+    // Before version 3, a key was stored without its team.
     let (team, given) = key.split_once('\n').unzip();
     let sql = "SELECT * FROM runs WHERE idempotency_key = ?1 OR idempotency_key = ?2 AND team IN (?3, '')";
-    let Some(row) = all(db, sql, values![key, given, team])?.pop() else { return Ok(None) };
-    let differs = |earlier: Submission| !earlier.encrypted_parameters.is_empty() || earlier.digest() != digest;
-    if row.digest != digest && submission(db, &row.run.id)?.is_none_or(differs) {
-        return Err(Key::conflict(&row.run.id));
-    }
-    Ok(Some(row))
+    Ok(all(db, sql, values![key, given, team])?.pop())
 }
 
 /// Also says whether the run is new.
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
     let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group, noted_number } =
         new;
-    if let Some(earlier) = repeat(db, key.as_ref(), &digest)? {
+    if let Some(earlier) = with_key(db, key.as_ref())? {
         return Ok((earlier, false));
     }
     shares::check_room(db, &owner.team, queued_max)?;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
 use offshoot_graph::{AttachedFile, Attachment};
+use offshoot_run::failure_key::FailureKey;
 use offshoot_run::folder::{FAILED, REPORTS};
 use std::collections::BTreeMap;
 use std::fs;
@@ -22,6 +23,8 @@ const NAME_BYTES_MAX: usize = 200;
 
 const ARRIVING: &str = "arriving";
 const NAME: &str = "name";
+/// The URL of the key, if the other two are encrypted.
+const KEY_URL: &str = "key.url";
 const FOLDERS: &str = "folders.tar.zst";
 const SURROUNDINGS: &str = "surroundings.json";
 
@@ -30,6 +33,9 @@ type Attempt = (String, u32);
 
 pub struct Attachments {
     state: PathBuf,
+    key_url: Option<String>,
+    /// It is fetched for the first failure.
+    key: Option<FailureKey>,
     secrets: Arc<SecretForms>,
     /// The latest of each running attempt.
     reports: BTreeMap<Attempt, Report>,
@@ -42,6 +48,7 @@ pub struct Attachments {
 struct Arriving {
     path: PathBuf,
     is_compressed: bool,
+    key: Option<FailureKey>,
     received: u64,
 }
 
@@ -62,18 +69,34 @@ struct Failure {
 /// What one failed attempt has left.
 pub struct Remains {
     pub command: String,
-    pub folders: PathBuf,
-    pub surroundings: PathBuf,
+    folder: PathBuf,
 }
 
 impl Remains {
     /// Oldest first.
     pub fn all(state: &Path) -> Vec<Self> {
         let whole = |(_, folder): (u64, PathBuf)| {
-            let (command, surroundings) = (fs::read_to_string(folder.join(NAME)).ok()?, folder.join(SURROUNDINGS));
-            surroundings.exists().then(|| Self { command, folders: folder.join(FOLDERS), surroundings })
+            let command = fs::read_to_string(folder.join(NAME)).ok()?;
+            folder.join(SURROUNDINGS).exists().then_some(Self { command, folder })
         };
         numbered(&offshoot_run::folder::local(state)).into_iter().filter_map(whole).collect()
+    }
+
+    pub fn surroundings(&self) -> io::Result<Surroundings> {
+        Ok(serde_json::from_slice(&self.read(SURROUNDINGS)?)?)
+    }
+
+    /// Their archive.
+    pub fn folders(&self) -> io::Result<Vec<u8>> {
+        self.read(FOLDERS)
+    }
+
+    fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut bytes = fs::read(self.folder.join(name))?;
+        match fs::read_to_string(self.folder.join(KEY_URL)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(bytes),
+            url => FailureKey::read(&url?)?.decrypt(&mut bytes),
+        }
     }
 }
 
@@ -101,6 +124,8 @@ impl Attachments {
     pub fn new(state: &Path) -> Self {
         Self {
             state: state.into(),
+            key_url: None,
+            key: None,
             secrets: SecretForms::new(&[]).into(),
             reports: [].into(),
             failures: [].into(),
@@ -111,6 +136,11 @@ impl Attachments {
     /// A command's engine knows only the secrets in its `env`, but others can reach it as data.
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
         Self { secrets: SecretForms::new(secrets).into(), ..self }
+    }
+
+    /// The `place` is the run's state as the user named it.
+    pub fn for_state_at(self, place: &Path) -> Self {
+        Self { key_url: FailureKey::url(place), ..self }
     }
 
     /// Gives a line for the command's log, or nothing. Only a report was asked for, so only its loss is worth one.
@@ -154,7 +184,8 @@ impl Attachments {
     fn save_report(&mut self, attempt: Attempt, path: &Path, piece: &Attachment) -> io::Result<()> {
         let begun = self.reports.remove(&attempt).filter(|it| piece.offset > 0 && it.file.path == path);
         self.needs_free(FREE_BYTES_FOR_REPORTS)?;
-        let begin = || Arriving::create(path, false).map(|file| Report { file, mask: Mask::new(self.secrets.clone()) });
+        let begin =
+            || Arriving::create(path, false, None).map(|file| Report { file, mask: Mask::new(self.secrets.clone()) });
         let mut report = begun.map_or_else(begin, Ok)?;
         report.file.add(piece, |data| report.mask.pass(data))?;
         self.reports.insert(attempt, report);
@@ -182,7 +213,7 @@ impl Attachments {
         Ok(())
     }
 
-    fn begin_failure(&self) -> io::Result<Failure> {
+    fn begin_failure(&mut self) -> io::Result<Failure> {
         self.needs_free(FREE_BYTES_FOR_FAILURES)?;
         let arriving = self.state.join(FAILED).join(ARRIVING);
         match self.failures.len() {
@@ -193,7 +224,11 @@ impl Attachments {
         }
         offshoot_os::create_private_dir(&arriving)?;
         let folder = tempfile::tempdir_in(arriving)?;
-        let archive = Arriving::create(&folder.path().join(FOLDERS), true)?;
+        if let Some(url) = &self.key_url {
+            create(&folder.path().join(KEY_URL))?.write_all(url.as_bytes())?;
+            self.key = Some(self.key.take().map_or_else(|| FailureKey::read_or_make(url), Ok)?);
+        }
+        let archive = Arriving::create(&folder.path().join(FOLDERS), true, self.key.clone())?;
         Ok(Failure {
             archive,
             mask: ArchiveMask::new(self.secrets.clone()),
@@ -212,7 +247,8 @@ impl Attachments {
         }
         surroundings.env.iter_mut().for_each(|(_, value)| *value = masked(value.clone(), &self.secrets).into());
         create(&folder.path().join(NAME))?.write_all(command.as_bytes())?;
-        create(&folder.path().join(SURROUNDINGS))?.write_all(&serde_json::to_vec(&surroundings)?)?;
+        let file = Arriving::create(&folder.path().join(SURROUNDINGS), false, self.key.clone())?;
+        file.append(&serde_json::to_vec(&surroundings)?)?;
         let number = numbered(&self.state).last().map_or(1, |(last, _)| last + 1);
         fs::rename(&folder, self.state.join(FAILED).join(number.to_string()))?;
         self.remove_oldest_failures()
@@ -236,8 +272,8 @@ fn create(path: &Path) -> io::Result<fs::File> {
 }
 
 impl Arriving {
-    fn create(path: &Path, is_compressed: bool) -> io::Result<Self> {
-        create(path).map(|_| Self { path: path.into(), is_compressed, received: 0 })
+    fn create(path: &Path, is_compressed: bool, key: Option<FailureKey>) -> io::Result<Self> {
+        create(path).map(|_| Self { path: path.into(), is_compressed, key, received: 0 })
     }
 
     fn add(
@@ -256,8 +292,11 @@ impl Arriving {
         if data.is_empty() {
             return Ok(());
         }
-        let mut file = fs::OpenOptions::new().append(true).open(&self.path)?;
-        if self.is_compressed { file.write_all(&zstd::bulk::compress(data, 1)?) } else { file.write_all(data) }
+        let mut data = if self.is_compressed { zstd::bulk::compress(data, 1)? } else { data.into() };
+        if let Some(key) = &self.key {
+            data = key.encrypt(data)?;
+        }
+        fs::OpenOptions::new().append(true).open(&self.path)?.write_all(&data)
     }
 }
 

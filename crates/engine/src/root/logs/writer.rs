@@ -111,6 +111,10 @@ impl LogWriter {
         Self { masks: Masks::new(SecretForms::new(secrets)), attachments: self.attachments.hiding(secrets), ..self }
     }
 
+    pub fn for_state_at(self, place: &Path) -> Self {
+        Self { attachments: self.attachments.for_state_at(place), ..self }
+    }
+
     /// Has it take everything, and drop the oldest.
     pub(in crate::root) fn rolling(self, bytes_max: u64, echo: Option<PathBuf>) -> Self {
         let [rolling, rolling_echo] =

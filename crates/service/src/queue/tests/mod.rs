@@ -110,6 +110,8 @@ async fn parameters_that_an_earlier_release_stored_later_call_for_another_pass([
         opening::set(db, parameters::LAST_KEYS, "hash")?;
         store("encrypted", &super::secrets::Keys::of(&["key".into()]).encrypt_parameters("encrypted", plain.clone())?)?;
         store("quoting", &quoting)?;
+        assert_eq!(parameters::keys_of_all(db)?, None);
+        db.execute(&format!("UPDATE runs SET digest = '{}' WHERE id = 'encrypted'", parameters::WITHHELD), &[])?;
         assert_eq!(parameters::keys_of_all(db)?.as_deref(), Some("hash"));
         store("plain", &plain)?;
         assert_eq!(parameters::keys_of_all(db)?, None);
@@ -180,7 +182,8 @@ async fn a_key_makes_one_run_however_many_ask_at_once(both: Both<'_>) -> Result 
         join_all((0..20).map(|number| submit(number, "same"))).await.into_iter().collect::<Result<Vec<_>>>()?;
     assert_eq!(answers.iter().filter(|(_, is_new)| *is_new).count(), 1);
     assert!(answers.iter().all(|(row, _)| row.run.id == answers[0].0.run.id));
-    assert!(matches!(submit(20, "other").await, Err(Error::Conflict(_))));
+    let (row, is_new) = submit(20, "other").await?;
+    assert_eq!((&*row.digest, is_new), ("same", false));
     Ok(())
 }
 

@@ -32,8 +32,8 @@ async fn the_runs_of_version_1_keep_their_order_keys_and_submissions() {
         blake3::hash(SUBMISSION.as_bytes())
     );
     let check = |db: &dyn Db| {
-        let again = rows::submission(db, "y")?.unwrap().digest();
-        assert_eq!(rows::repeat(db, Some(&Key::of_team("any", "key")), &again)?.unwrap().run.name, "first");
+        assert_eq!(rows::submission(db, "y")?.unwrap().parameters["a"], "b");
+        assert_eq!(rows::with_key(db, Some(&Key::of_team("any", "key")))?.unwrap().run.name, "first");
         rows::resume(db, "z", &[], 10)?;
         Ok(Vec::from_iter(claim_all(db, "")?.into_iter().map(|row| row.run.name)))
     };

@@ -1,0 +1,62 @@
+//! The key to what a run's failed commands have left, if its state is in object storage.
+//!
+//! Those files stay with the root that got them, and have the commands' arguments and inputs. The key is only in the store, so
+//! a success on any machine makes all of them unreadable.
+
+use crate::folder::note_url;
+use crate::secret_history::{Key, cipher};
+use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
+use offshoot_s3::notes;
+use std::io;
+use std::path::Path;
+
+#[derive(Clone)]
+pub struct FailureKey(Key);
+
+/// Every call that takes a URL blocks.
+impl FailureKey {
+    /// `None` for a state on disk.
+    pub fn url(state: &Path) -> Option<String> {
+        note_url(state, "failures.key")
+    }
+
+    pub fn read_or_make(url: &str) -> io::Result<Self> {
+        let mut key = Key::default();
+        aws_lc_rs::rand::fill(&mut key).map_err(|_| io::Error::other("there are no random bytes"))?;
+        notes::write_if_new(url, key.into()).map_err(io::Error::other)?;
+        Self::read(url)
+    }
+
+    pub fn read(url: &str) -> io::Result<Self> {
+        let key = notes::read(url).map_err(io::Error::other)?.and_then(|key| key.try_into().ok());
+        key.map(Self).ok_or_else(|| io::Error::other("its key is gone, as the run has succeeded or expired"))
+    }
+
+    pub fn remove(url: &str) -> io::Result<()> {
+        notes::remove(url).map_err(io::Error::other)?;
+        let is_left = notes::read(url).map_err(io::Error::other)?.is_some();
+        if is_left { Err(io::Error::other(format!("the store doesn't remove `{url}`"))) } else { Ok(()) }
+    }
+
+    /// Gives a piece of a file: its length, its nonce and its bytes.
+    pub fn encrypt(&self, mut bytes: Vec<u8>) -> io::Result<Vec<u8>> {
+        let nonce = cipher(&self.0).seal_in_place_append_tag(Aad::empty(), &mut bytes).map_err(io::Error::other)?;
+        Ok([&(bytes.len() as u64).to_le_bytes()[..], nonce.as_ref(), &bytes].concat())
+    }
+
+    pub fn decrypt(&self, mut pieces: &mut [u8]) -> io::Result<Vec<u8>> {
+        let (cipher, mut plain) = (cipher(&self.0), Vec::new());
+        while !pieces.is_empty() {
+            let open = |pieces| {
+                let (length, rest) = <[u8]>::split_first_chunk_mut(pieces)?;
+                let (nonce, rest) = rest.split_first_chunk_mut::<NONCE_LEN>()?;
+                let (bytes, rest) = rest.split_at_mut_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+                Some((cipher.open_in_place(Nonce::from(&*nonce), Aad::empty(), bytes).ok()?, rest))
+            };
+            let (bytes, rest) = open(pieces).ok_or_else(|| io::Error::other("it is damaged, or of an earlier run"))?;
+            plain.extend_from_slice(bytes);
+            pieces = rest;
+        }
+        Ok(plain)
+    }
+}
