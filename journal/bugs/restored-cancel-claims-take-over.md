@@ -1,6 +1,6 @@
 # restored-cancel-claims-take-over
 
-Status: open
+Status: fixed
 Part: 3
 Summary: A restored database has a run as running that has since ended and been resumed. A cancel stops it, but is refused with "another service took it over", and the run is shown as `failed`.
 
@@ -8,6 +8,10 @@ Summary: A restored database has a run as running that has since ended and been 
 - **How it showed.** A restored database has a run as running that has since ended and been resumed. A cancel stops it, but is
   refused with "another service took it over", and the run is shown as `failed`.
 - **Promise.** REPL-7.
-- **Likely cause.** `inherit` (crates/service/src/queue/supervisor/inheritance.rs) catches up with a later term only in a
-  take-over. If the replica lives on, the row keeps its old term, and `has_left` takes that term's heir for a stranger.
-- **Test.** `checks/open-bugs/tests/restored-cancel-claims-take-over`, which is expected to fail.
+- **It also showed** in `checks/replicas`, with no cancel after the restore: the run was failed with those words, in place of its
+  own failure or of another root.
+- **Cause.** The first root after a resume ends the run's last term with the same note as a resume by hand. The restored row is
+  still in that term, and its replica took the note for a stranger's.
+- **Fix.** The note names the next term, and that name starts with the run's id. Replicas now follow such an heir like any other.
+  What is stored is unchanged.
+- **Tests.** The three `a_running_row_from_before_a_resume_…` in `crates/cli/tests/service/forgotten.rs`.

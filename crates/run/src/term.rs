@@ -30,6 +30,8 @@ pub struct Term {
 pub enum Heir {
     /// The term of another replica of the same service.
     Term(String),
+    /// A term of the same run id that wasn't inherited from this one. A restored database may know only one of the two.
+    Kin(String),
     /// Whoever resumed the run of their own accord, or gave it to another service.
     ByHand,
     /// An earlier release has noted that there is to be none.
@@ -37,21 +39,33 @@ pub enum Heir {
 }
 
 impl Heir {
-    fn parse(note: Vec<u8>) -> Self {
-        match note.strip_prefix(b"turn ") {
-            Some(name) => Self::Term(String::from_utf8_lossy(name).into()),
-            None if note == b"none" => Self::Barred,
-            None => Self::ByHand,
+    fn parse(note: Vec<u8>, of: &Term) -> Self {
+        let after = |start: &[u8]| note.strip_prefix(start).map(|name| String::from_utf8_lossy(name).into_owned());
+        match (after(b"turn "), after(TAKEN_FOR)) {
+            (Some(name), _) => Self::Term(name),
+            (_, Some(name)) if run_id(&name).is_some_and(|id| Some(id) == run_id(&of.name)) => Self::Kin(name),
+            _ if note == b"none" => Self::Barred,
+            _ => Self::ByHand,
         }
+    }
+
+    /// Replicas go on from any term of their run. Without them, kin may be that of a copy of the service, which lives on.
+    pub fn is_stranger(&self, has_replicas: bool) -> bool {
+        *self == Self::ByHand || !has_replicas && matches!(self, Self::Kin(_))
     }
 
     fn note(&self) -> Vec<u8> {
         match self {
             Self::Term(name) => format!("turn {name}").into(),
+            Self::Kin(name) => [TAKEN_FOR, name.as_bytes()].concat(),
             Self::ByHand => b"by hand".into(),
             Self::Barred => b"none".into(),
         }
     }
+}
+
+fn run_id(term: &str) -> Option<&str> {
+    term.split_once('-').filter(|_| !term.starts_with(BY_HAND)).map(|(id, _)| id)
 }
 
 impl Term {
@@ -65,7 +79,7 @@ impl Term {
     }
 
     pub fn heir(&self) -> Result<Option<Heir>> {
-        Ok(notes::read(&self.heir_url())?.map(Heir::parse).filter(|heir| *heir != Heir::Barred))
+        Ok(notes::read(&self.heir_url())?.map(|note| Heir::parse(note, self)).filter(|heir| *heir != Heir::Barred))
     }
 
     pub fn has_heir(&self) -> Result<bool> {
@@ -79,7 +93,7 @@ impl Term {
 
     fn propose(&self, note: Vec<u8>) -> Result<Heir> {
         if wait(Object::parse(self.heir_url())?.write_if_new([note.clone().into()]))? {
-            return Ok(Heir::parse(note));
+            return Ok(Heir::parse(note, self));
         }
         Ok(self.heir()?.unwrap_or(Heir::Barred))
     }
@@ -87,8 +101,9 @@ impl Term {
     /// Ends this term and all that have been inherited from it, but for the next `keeper`.
     fn end_by_hand(mut self, keeper: &Self) -> Result<()> {
         let note = [TAKEN_FOR, keeper.name.as_bytes()].concat();
-        while self != *keeper
-            && let Heir::Term(next) = self.heir()?.map_or_else(|| self.propose(note.clone()), Ok)?
+        let mut seen = HashSet::from([keeper.name.clone()]);
+        while seen.insert(self.name.clone())
+            && let Heir::Term(next) | Heir::Kin(next) = self.heir()?.map_or_else(|| self.propose(note.clone()), Ok)?
         {
             self.name = next;
         }
@@ -122,7 +137,7 @@ impl Term {
             if let Some(name) = note.strip_prefix(TAKEN_FOR) {
                 self.name = String::from_utf8_lossy(name).into();
                 term = self.clone();
-            } else if let Heir::Term(next) = Heir::parse(note) {
+            } else if let Heir::Term(next) = Heir::parse(note, &term) {
                 term.name = next;
             }
         }

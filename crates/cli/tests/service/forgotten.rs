@@ -271,9 +271,13 @@ fn forget(shared: &Shared, replica: &mut Service, work: impl FnOnce(&Service)) {
     shared.database.sql("CREATE TABLE backup AS TABLE offshoot.runs");
     work(replica);
     replica.kill();
+    restore_row(shared);
+    shared.start(replica, &[]);
+}
+
+fn restore_row(shared: &Shared) {
     let columns = "status, message, queued_at, started_at, finished_at, replica, turns, turn, first_turn, known_ending";
     shared.database.sql(&format!("UPDATE offshoot.runs SET ({columns}) = (SELECT {columns} FROM backup)"));
-    shared.start(replica, &[]);
 }
 
 #[test]
@@ -369,5 +373,55 @@ fn a_run_is_not_resumed_by_hand_after_0_4_0_has_started_a_later_one() {
         replica.write("pass", "");
         let said = replica.command(&["resume", &format!("s3://test/{}/{old}", shared.prefix)], 2).1;
         assert_contains(said, &format!("run {new} of the group"));
+    });
+}
+
+/// The backup is from while the run's first root was at work, and its replica lives on.
+fn forget_end_and_resume(shared: &Shared, replica: &Service) -> String {
+    let id = begin(replica, "a", false);
+    shared.database.sql("CREATE TABLE backup AS TABLE offshoot.runs");
+    replica.order(&id, "cancel", 200);
+    replica.expect(&id, "cancelled");
+    replica.order(&id, "resume", 200);
+    replica.await_starts("a", 2);
+    restore_row(shared);
+    id
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_running_row_from_before_a_resume_gets_the_failure_of_that_resume() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = forget_end_and_resume(&shared, &replica);
+        replica.write("a.fail", "");
+        replica.release("a");
+        assert_contains(&replica.expect(&id, "failed")["message"], "ended with status 1");
+        assert_eq!(replica.read("a.cleaned"), "cancelled\nfailed\n");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_running_row_from_before_a_resume_can_be_cancelled() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = forget_end_and_resume(&shared, &replica);
+        replica.order(&id, "cancel", 200);
+        replica.expect(&id, "cancelled");
+        assert_eq!(replica.read("a.cleaned"), "cancelled\ncancelled\n");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_running_row_from_before_a_resume_gets_another_root() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        let id = forget_end_and_resume(&shared, &replica);
+        offshoot_os::kill_process(replica.root_pid(&id)).unwrap();
+        replica.await_starts("a", 3);
+        replica.release("a");
+        replica.expect(&id, "succeeded");
     });
 }

@@ -58,7 +58,7 @@ use key_notes::KeyNote;
 use offshoot_core::Status;
 use offshoot_graph::Release;
 use offshoot_run::group::{Note, Place};
-use offshoot_run::term::{Heir, TAKEN_OVER, Term};
+use offshoot_run::term::{TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
 use rows::{Cancel, NewRun, Row};
 use run_notes::{RunNote, Stage};
@@ -493,10 +493,15 @@ impl Queue {
         if is_cancelled && Some(Stage::of(&row)) != noted {
             self.note_cancel(&row).await?;
         }
-        if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && has_left(&row).await {
+        if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && self.has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
         }
         Ok(self.located(row).run)
+    }
+
+    /// Whether the run is known to have been resumed by hand, or at another service.
+    async fn has_left(&self, row: &Row) -> bool {
+        row.terms > 0 && glance(row, Term::heir).await.flatten().is_some_and(|heir| heir.is_stranger(self.is_shared()))
     }
 
     /// Whether a run that is queued may have a root all the same, since the database is from a backup.
@@ -790,11 +795,6 @@ fn log_failure(error: &Error) {
     if !matches!(error, Error::Unavailable(_)) {
         log!("{error}");
     }
-}
-
-/// Whether the run is known to have been resumed by hand, or at another service.
-async fn has_left(row: &Row) -> bool {
-    row.terms > 0 && glance(row, Term::heir).await == Some(Some(Heir::ByHand))
 }
 
 /// `None` if the run's state is local, or the store gives no prompt answer.

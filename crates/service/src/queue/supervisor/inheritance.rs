@@ -9,6 +9,7 @@ use crate::{Error, Result, blocking};
 use offshoot_core::{Outcome, Reply, Request, Status, Wait};
 use offshoot_engine::Endpoint;
 use offshoot_run::term::{Heir, TAKEN_OVER, Term};
+use std::collections::HashSet;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -147,14 +148,15 @@ impl Supervisor {
 
     /// Makes this term the heir of the last one before it. False if the run has been resumed by hand instead.
     pub(super) async fn succeed_terms_from(&mut self, mut term: Term, own: &Term) -> bool {
-        while term != *own {
+        let mut seen = HashSet::from([own.name.clone()]);
+        while seen.insert(term.name.clone()) {
             // A term is in the database before it is in the store. So if `term` is a later one, this finds out.
             self.refresh().await;
             let heir = Heir::Term(own.name.clone());
             match in_store("claim the run", &term, move |term| term.propose_heir(&heir)).await {
-                Heir::Term(next) => term.name = next,
-                Heir::ByHand => return false,
-                Heir::Barred => break,
+                heir if heir.is_stranger(self.queue.is_shared()) => return false,
+                Heir::Term(next) | Heir::Kin(next) => term.name = next,
+                Heir::ByHand | Heir::Barred => break,
             }
         }
         true

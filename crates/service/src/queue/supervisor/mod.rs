@@ -8,7 +8,7 @@ mod release;
 
 use super::database::Db;
 use super::rows::{self, Row};
-use super::{Queue, RETRY_PAUSE, compile, has_left, moving, persist, waiting};
+use super::{Queue, RETRY_PAUSE, compile, moving, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
@@ -318,7 +318,10 @@ impl Supervisor {
     /// It waits for the store, which the next root will need. That root asks again as it takes the run.
     async fn has_left(&mut self) -> bool {
         let Some(term) = self.row.term_in_store() else { return false };
-        self.unless_cancelled(heir_of(&term)).await == Some(Some(Heir::ByHand))
+        self.unless_cancelled(heir_of(&term))
+            .await
+            .flatten()
+            .is_some_and(|heir| heir.is_stranger(self.queue.is_shared()))
     }
 
     async fn send_reports(&self) {
@@ -604,7 +607,7 @@ impl Supervisor {
         // The store may be why it failed, so the ending doesn't wait for it to come back.
         let (status, message) = match status {
             Status::Succeeded => (status, message),
-            _ if has_left(&self.row).await => (Status::Failed, TAKEN_OVER.into()),
+            _ if self.queue.has_left(&self.row).await => (Status::Failed, TAKEN_OVER.into()),
             // The database has forgotten a later term, in which the run may have gone on.
             _ if self.was_replaced_by_replica().await => return drop(self.change(rows::abandon).await),
             _ => (status, message),
@@ -639,6 +642,6 @@ impl Supervisor {
         let Some(term) = self.row.term_in_store().filter(|_| self.has_met_heir && self.queue.is_shared()) else {
             return false;
         };
-        matches!(heir_of(&term).await, Some(Heir::Term(_)))
+        matches!(heir_of(&term).await, Some(Heir::Term(_) | Heir::Kin(_)))
     }
 }
