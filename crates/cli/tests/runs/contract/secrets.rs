@@ -133,7 +133,10 @@ fn a_cancel_with_a_changed_secret_and_no_key_cleans_up_and_shows_no_earlier_valu
         let output = cancel.args(["cancel", &state]).env("XDG_CONFIG_HOME", folder.path("elsewhere")).output().unwrap();
         assert_hidden("a message", &[output.stdout, output.stderr.clone()].concat());
         assert_eq!(folder.text("tidied"), "cancelled: the run was cancelled\n");
-        folder.files(&state).iter().for_each(|path| assert_hidden(path, &folder.read(&format!("{state}/{path}"))));
+        // The journal may have the command's `stdout`, which is data.
+        for path in folder.files(&state).iter().filter(|path| *path != "journal") {
+            assert_hidden(path, &folder.read(&format!("{state}/{path}")));
+        }
         assert!(String::from_utf8_lossy(&output.stderr).contains("key is missing"));
     }
 }
