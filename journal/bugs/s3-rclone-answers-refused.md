@@ -1,11 +1,11 @@
 # s3-rclone-answers-refused
 
-Status: open
+Status: fixed
 Part: 3
-Summary: `rclone serve s3` can be neither read nor written, and a write takes 30 s to fail.
 
-- **Found by** a model, testing 0.4.0.
-- **How it showed.** `rclone serve s3` can be neither read nor written, and a write takes 30 s to fail.
-- **Likely cause.** The server answers a range with 200, and begins an upload with another element than Amazon's. crates/s3/src/answers.rs
-  takes the latter for an answer that was cut short.
-- **Test.** None yet.
+- **Found by** a model, trying real servers.
+- **How it showed.** `rclone serve s3` answers a range with 200, and begins an upload under another element's name. So it could be
+  neither read nor written.
+- **Fix.** An answer is judged by what it proves: a `Content-Range` of its body's length, or a whole `UploadId`.
+- **Test.** `a_range_may_come_with_200_and_an_upload_begin_under_any_name`, in `crates/storage/tests/remote/scripted.rs`. It was
+  also tried on rclone 1.73.3.

@@ -1,9 +1,10 @@
 # superseded-root-advises-resume
 
-Status: open
+Status: fixed
 Part: 3
-Summary: A root that ends as superseded advises `offshoot resume`, which is then refused.
 
-- **Found by** a model, trying [the rule for restores](../rule-restores.md).
-- **Tried.** Nothing yet.
-- **Test.** None yet.
+- **Found by** a model, following the advice of failed runs.
+- **How it showed.** A root that ended as superseded advised `offshoot resume`, which was then refused.
+- **Fix.** The advice looks at the group's note, as `resume` would. `submit` goes by the run's `superseded_by`.
+- **Test.** `a_root_that_no_service_looks_after_ends_at_its_next_claim_once_it_is_superseded`, in
+  `crates/cli/tests/service/standing.rs`.

@@ -89,11 +89,6 @@ fn exit_code(status: Status) -> u8 {
     }
 }
 
-/// How to carry on, unless the failure has said that only a new run will do.
-pub fn advice(message: &str, way: String) -> Option<String> {
-    (!needs_new_run(message)).then_some(way)
-}
-
 pub fn needs_new_run(message: &str) -> bool {
     message.contains("Start a new run")
 }

@@ -5,22 +5,62 @@ use offshoot_core::{Outcome, Status};
 use offshoot_run::Record;
 use std::path::Path;
 
-pub fn after(Outcome { status, message, recurs, may_be_undone, .. }: &Outcome, state: &Path) -> String {
+/// What can take a run further.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Resume,
+    /// `resume` would fail as the run did.
+    NewRun,
+    /// A later run of its group has superseded it, so only its service may begin it anew.
+    NewSubmission,
+}
+
+impl Way {
+    pub fn after(outcome: &Outcome, is_superseded: bool) -> Self {
+        let recurs = outcome.recurs || outcome.status == Status::Diverged;
+        match is_superseded {
+            true => Self::NewSubmission,
+            false if recurs || crate::error::needs_new_run(&outcome.message) => Self::NewRun,
+            false => Self::Resume,
+        }
+    }
+
+    pub fn in_service(self, id: &str) -> String {
+        match self {
+            Self::Resume => format!("To carry on in the service: offshoot submit --resume {id}"),
+            Self::NewRun => format!("To run what is left or has changed, submit it again with --reuse {id}"),
+            Self::NewSubmission => SUPERSEDED.into(),
+        }
+    }
+}
+
+const SUPERSEDED: &str = "It can't be resumed, since it is superseded. Submit it again if it is still wanted";
+
+/// In doubt it isn't, and `resume` says why it can't tell.
+fn is_superseded(state: &Path) -> bool {
+    let place = Record::read(state).ok().flatten().and_then(|record| record.group);
+    place.is_some_and(|place| place.superseder().is_ok_and(|later| later.is_some()))
+}
+
+pub fn after(outcome: &Outcome, state: &Path) -> String {
+    match Way::after(outcome, is_superseded(state)) {
+        Way::Resume => resume(outcome, state),
+        Way::NewRun => new_run(state, true)
+            .map(|command| format!("To run what is left or has changed: {command}"))
+            .unwrap_or_default(),
+        Way::NewSubmission => SUPERSEDED.into(),
+    }
+}
+
+fn resume(Outcome { message, may_be_undone, .. }: &Outcome, state: &Path) -> String {
     let fresh_run = may_be_undone.then(|| new_run(state, false)).flatten();
     let lead = fresh_run.map_or("To carry on".into(), |command| {
         format!("If `finally` has undone a step that the rest needs, start again: {command}\nIf not, carry on")
     });
-    let resume = format!("{lead}: offshoot resume {}", shell_word(state));
-    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`")).filter(|_| !recurs);
-    match again {
-        Some((names, _)) => names
-            .split("' --again '")
-            .fold(resume, |line, name| format!("{line} --again {}", shell_word(name.as_ref()))),
-        None if *recurs || *status == Status::Diverged || crate::error::needs_new_run(message) => new_run(state, true)
-            .map(|command| format!("To run what is left or has changed: {command}"))
-            .unwrap_or_default(),
-        None => resume,
-    }
+    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`"));
+    let names = again.into_iter().flat_map(|(names, _)| names.split("' --again '"));
+    let options = String::from_iter(names.map(|name| format!(" --again {}", shell_word(name.as_ref()))));
+    format!("{lead}: offshoot resume {}{options}", shell_word(state))
 }
 
 /// With the same program, parameters and options.

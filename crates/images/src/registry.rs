@@ -2,22 +2,18 @@
 
 use crate::digest::Digest;
 use crate::manifest::Descriptor;
-use crate::session::{Failure, Session};
-use backon::{ExponentialBuilder, Retryable};
+use crate::session::{Failure, Session, Try};
 use oci_spec::distribution::Reference;
 use offshoot_blobs::Blob;
+use offshoot_web::patience::{Patience, Setback, retry};
 use reqwest::StatusCode;
 use reqwest::header::{ACCEPT, HeaderMap, HeaderValue, RANGE};
 use sha2::{Digest as _, Sha256};
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// As in Docker's registry.
 const MANIFEST_BYTES_MAX: usize = 4 << 20;
-/// Their pauses add up to about eight seconds.
-const RETRIES: ExponentialBuilder =
-    ExponentialBuilder::new().with_min_delay(Duration::from_millis(500)).with_max_times(4);
 const MANIFEST_TYPES: &str = "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, \
     application/vnd.docker.distribution.manifest.list.v2+json, application/vnd.docker.distribution.manifest.v2+json";
 
@@ -50,58 +46,74 @@ impl Registry {
     }
 
     async fn manifest_at(&self, tag_or_digest: &str) -> io::Result<Vec<u8>> {
-        let text = with_retries(|| self.start_of_manifest(tag_or_digest)).await?;
+        let once = |silence_max| start_of_manifest(self.0.bearing(silence_max), tag_or_digest);
+        let text = retry(once, |failure| failure.setback).await.map_err(|failure| failure.error)?;
         if text.len() > MANIFEST_BYTES_MAX {
             return Err(io::Error::other(format!("its manifest is over {} MiB", MANIFEST_BYTES_MAX >> 20)));
         }
         Ok(text)
     }
 
-    async fn start_of_manifest(&self, tag_or_digest: &str) -> Result<Vec<u8>, Failure> {
-        let headers = HeaderMap::from_iter([(ACCEPT, HeaderValue::from_static(MANIFEST_TYPES))]);
-        let answer = self.0.get(&format!("manifests/{tag_or_digest}"), headers).await?;
-        self.0.start_of(answer, MANIFEST_BYTES_MAX).await
-    }
-
     /// Adds what `copy` lacks, and checks all of it.
     pub async fn complete(&self, blob: &Descriptor, copy: &Arc<Blob>) -> io::Result<()> {
-        // What other engines gave may be wrong, and not every registry takes a range.
-        if copy.filled_bytes() > 0 && self.download(blob, copy).await.is_ok() {
-            return Ok(());
-        }
-        with_retries(|| {
-            copy.start_again();
-            self.download(blob, copy)
-        })
-        .await
-    }
-
-    async fn download(&self, blob: &Descriptor, copy: &Arc<Blob>) -> Result<(), Failure> {
-        let (name, had, start) = (blob.digest.to_string(), copy.filled_bytes(), copy.reader()?);
-        let mut hasher = on_thread(move || hash(start)).await?;
-        if had < blob.size {
-            let range = (had > 0).then(|| (RANGE, format!("bytes={had}-").parse().expect("it is ASCII")));
-            let mut answer = self.0.get(&format!("blobs/{name}"), HeaderMap::from_iter(range)).await?;
-            if had > 0 && answer.status() != StatusCode::PARTIAL_CONTENT {
-                return Err(io::Error::from(io::ErrorKind::Unsupported).into());
+        let (mut patience, mut furthest, mut hasher) = (Patience::default(), 0, None);
+        loop {
+            let tried = download(self.0.bearing(patience.silence_max()), blob, copy, &mut hasher).await;
+            let Err(Failure { error, setback }) = tried else { return Ok(()) };
+            if copy.filled_bytes() > furthest {
+                (patience, furthest) = (Patience::default(), copy.filled_bytes());
             }
-            while let Some(bytes) = answer.chunk().await.map_err(|error| self.0.explain(&error))? {
-                if bytes.len() as u64 > blob.size - copy.filled_bytes() {
-                    return Err(io::Error::other("more was sent than its manifest says that it has").into());
-                }
-                let (copy, own) = (copy.clone(), bytes.clone());
-                let written = on_thread(move || copy.append(&own));
-                hasher.update(&bytes);
-                written.await?;
+            if !patience.wait_out(setback).await {
+                return Err(error);
             }
         }
-        Ok(blob.digest.require(&hasher.into())?)
     }
 }
 
-async fn with_retries<T, F: Future<Output = Result<T, Failure>>>(request: impl Fn() -> F) -> io::Result<T> {
-    let answer = request.retry(RETRIES).when(|failure| matches!(failure, Failure::Passing(_))).await;
-    answer.map_err(|(Failure::Passing(error) | Failure::Lasting(error))| error)
+async fn start_of_manifest(server: Try<'_>, tag_or_digest: &str) -> Result<Vec<u8>, Failure> {
+    let headers = HeaderMap::from_iter([(ACCEPT, HeaderValue::from_static(MANIFEST_TYPES))]);
+    let answer = server.get(&format!("manifests/{tag_or_digest}"), headers).await?;
+    server.start_of(answer, MANIFEST_BYTES_MAX).await
+}
+
+/// It empties a `copy` that is no use, since what other engines gave may be wrong, and not every registry takes a range.
+/// `hashed` is the hash of `copy`, if the last try has left that.
+async fn download(
+    server: Try<'_>,
+    blob: &Descriptor,
+    copy: &Arc<Blob>,
+    hashed: &mut Option<Sha256>,
+) -> Result<(), Failure> {
+    let (had, start) = (copy.filled_bytes(), copy.reader()?);
+    let mut hasher = match hashed.take() {
+        Some(hasher) => hasher,
+        None => on_thread(move || hash(start)).await?,
+    };
+    let give_up_copy = |error: io::Error| {
+        copy.start_again();
+        Failure::from(error)
+    };
+    if had < blob.size {
+        let range = (had > 0).then(|| (RANGE, format!("bytes={had}-").parse().expect("it is ASCII")));
+        let mut answer = match server.get(&format!("blobs/{}", blob.digest), HeaderMap::from_iter(range)).await {
+            Err(Failure { error, setback: Setback::Lasting }) if had > 0 => return Err(give_up_copy(error)),
+            answer => answer.inspect_err(|_| *hashed = Some(hasher.clone()))?,
+        };
+        if answer.status() != StatusCode::PARTIAL_CONTENT {
+            copy.start_again();
+            hasher.reset();
+        }
+        while let Some(bytes) = server.watch(answer.chunk()).await.inspect_err(|_| *hashed = Some(hasher.clone()))? {
+            if bytes.len() as u64 > blob.size - copy.filled_bytes() {
+                return Err(give_up_copy(io::Error::other("more was sent than its manifest says that it has")));
+            }
+            let (copy, own) = (copy.clone(), bytes.clone());
+            let written = on_thread(move || copy.append(&own));
+            hasher.update(&bytes);
+            written.await?;
+        }
+    }
+    blob.digest.require(&hasher.into()).map_err(give_up_copy)
 }
 
 /// The work begins at once.

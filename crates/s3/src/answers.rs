@@ -3,11 +3,12 @@
 //! The library takes any XML after a status of 200 for a listing, takes some passing refusals as final, and quotes a
 //! refusal whole, which shows the session token.
 
-use crate::limits::is_passing;
 use crate::signer::is_signed;
 use bytes::Bytes;
+use http::header::{CONTENT_RANGE, RANGE};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Method, Response, StatusCode};
+use offshoot_web::patience::{Setback, is_passing};
 
 /// These may come with a status that otherwise means a lasting refusal, or with 200. Some are the token service's.
 const PASSING_CODES: [&str; 16] = [
@@ -30,6 +31,8 @@ const PASSING_CODES: [&str; 16] = [
 ];
 /// Stands for the body of a lasting refusal that has none, as after a `HEAD`.
 pub const NO_REASON: &str = "it gives no reason";
+/// All that counts of the answer that begins an upload.
+pub const UPLOAD_ID: &str = "UploadId";
 pub const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// Why one try has no answer to give.
@@ -42,12 +45,26 @@ pub enum Trouble {
     Lasting(String),
 }
 
+impl Trouble {
+    pub fn setback(&self) -> Setback {
+        match self {
+            Self::Passing(_) | Self::Declined(_) => Setback::Outage(None),
+            Self::Silence => Setback::Silence,
+            Self::Lasting(_) => Setback::Lasting,
+        }
+    }
+}
+
 /// Gives a success, or a lasting refusal whose body is its reason.
 pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>, Trouble> {
     let (mut head, body) = answer.into_parts();
     drop_foreign_text(&mut head.headers);
     let expected = expected_document(request);
     if head.status.is_success() && expected.is_none() {
+        // Some servers give a range with 200. The library compares it with the one that was asked for.
+        if request.headers.contains_key(RANGE) && range_len(&head.headers) == Some(body.len() as u64) {
+            head.status = StatusCode::PARTIAL_CONTENT;
+        }
         return Ok(Response::from_parts(head, body));
     }
     let region = head.headers.get("x-amz-bucket-region").and_then(|region| region.to_str().ok());
@@ -87,19 +104,25 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
     Ok(Response::from_parts(head, reason.into()))
 }
 
+fn range_len(headers: &HeaderMap) -> Option<u64> {
+    let range = headers.get(CONTENT_RANGE)?.to_str().ok()?.strip_prefix("bytes ")?.split('/').next()?;
+    let (first, last) = range.split_once('-')?;
+    last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)?.checked_add(1)
+}
+
 /// The text of the first element of that name. A `<` in a key or a message is always escaped.
 pub fn element<'a>(document: &'a str, name: &str) -> Option<&'a str> {
     let (_, rest) = document.split_once(&format!("<{name}>"))?;
     Some(rest.split_once('<')?.0.trim()).filter(|text| !text.is_empty())
 }
 
-/// The outermost element of a successful answer, for the requests whose status isn't the last word.
+/// An element that a successful answer has whole, for the requests whose status isn't the last word.
 pub fn expected_document(request: &Parts) -> Option<&'static str> {
     let has = |name| request.uri.query().unwrap_or("").split('&').any(|pair| pair.split('=').next() == Some(name));
     let is_copy = request.headers.contains_key(COPY_SOURCE);
     match request.method {
         Method::GET if has("list-type") => Some("ListBucketResult"),
-        Method::POST if has("uploads") => Some("InitiateMultipartUploadResult"),
+        Method::POST if has("uploads") => Some(UPLOAD_ID),
         Method::POST if has("uploadId") => Some("CompleteMultipartUploadResult"),
         Method::PUT if is_copy && has("uploadId") => Some("CopyPartResult"),
         Method::PUT if is_copy => Some("CopyObjectResult"),
@@ -109,7 +132,7 @@ pub fn expected_document(request: &Parts) -> Option<&'static str> {
 
 fn check_whole(document: &str, name: &str) -> Result<(), Trouble> {
     if !document.contains(&format!("</{name}>")) {
-        Err(Trouble::Passing(format!("the answer is cut short, or isn't a {name}")))
+        Err(Trouble::Passing(format!("the answer is cut short, or has no {name}")))
     } else if element(document, "IsTruncated") == Some("true") && element(document, "NextContinuationToken").is_none() {
         Err(Trouble::Lasting(
             "the server lists only some keys, and doesn't say how to go on: it must support ListObjectsV2".into(),

@@ -6,13 +6,12 @@
 //! Every body goes with its MD5, the one checksum that all stores verify. An answer that is a whole object is compared
 //! with the store's checksum.
 
-use crate::answers::{Trouble, expected_document, judge};
+use crate::answers::{Trouble, UPLOAD_ID, expected_document, judge};
 use crate::checksum::{CHECKSUM_MODE, Checksum, etag_mismatch};
 use crate::error::explain;
-use crate::limits::{self, CHECK_PERIOD, FIRST_SILENCE_MAX, PAUSES, SILENCES_MAX};
+use crate::limits;
 use crate::settings::Settings;
 use crate::signer::{Signer, is_signed};
-use backon::Retryable;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
@@ -26,6 +25,7 @@ use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use offshoot_web::patience::{self, CHECK_PERIOD};
 use parking_lot::Mutex;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -67,13 +67,12 @@ where
         request.headers.insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| error.to_string())?);
     }
     let request = &request;
-    let (silences, note_doubt) = (AtomicU32::new(0), &note_doubt);
+    let note_doubt = &note_doubt;
     let is_repeat = AtomicBool::new(false);
-    let once = || {
+    let once = |silence| {
         let (body, is_repeat) = (body(), is_repeat.swap(true, Relaxed));
-        let silence = FIRST_SILENCE_MAX * (1 << silences.load(Relaxed));
         async move {
-            if is_repeat && expected_document(request) == Some("InitiateMultipartUploadResult") {
+            if is_repeat && expected_document(request) == Some(UPLOAD_ID) {
                 REPEATED_BEGINS.fetch_add(1, Relaxed);
             }
             let signed = if is_signed(request) { signer.sign(request, len > 0).await } else { Ok(request.clone()) };
@@ -85,14 +84,7 @@ where
             outcome
         }
     };
-    let is_worth_another = |trouble: &Trouble| match trouble {
-        _ if limits::is_ending() => false,
-        Trouble::Passing(_) | Trouble::Declined(_) => true,
-        Trouble::Silence => silences.fetch_add(1, Relaxed) + 1 < SILENCES_MAX,
-        Trouble::Lasting(_) => false,
-    };
-    once.retry(PAUSES).when(is_worth_another).await.inspect_err(limits::note_giving_up).map_err(|trouble| match trouble
-    {
+    patience::retry(once, Trouble::setback).await.inspect_err(limits::note_giving_up).map_err(|trouble| match trouble {
         Trouble::Passing(why) | Trouble::Declined(why) | Trouble::Lasting(why) => why,
         Trouble::Silence => "the server doesn't answer".into(),
     })
@@ -182,7 +174,7 @@ impl Progress {
             match timeout(CHECK_PERIOD, &mut work).await {
                 Ok(Err(error)) if error.is_connect() => return Err(Trouble::Declined(explain(&error.without_url()))),
                 Ok(result) => return result.map_err(|error| Trouble::Passing(explain(&error.without_url()))),
-                Err(_) if self.0.lock().elapsed() >= limits::silence_max(silence) => return Err(Trouble::Silence),
+                Err(_) if self.0.lock().elapsed() >= patience::silence_max(silence) => return Err(Trouble::Silence),
                 Err(_) => {}
             }
         }

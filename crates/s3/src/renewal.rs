@@ -1,10 +1,9 @@
 //! Keys that have to be fetched again and again. A failure to do so doesn't cost the keys in hand.
 
-use crate::limits::{self, PAUSES};
 use crate::runtime::Task;
-use backon::Retryable;
 use object_store::CredentialProvider;
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
+use offshoot_web::patience::{self, Setback};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -98,8 +97,9 @@ impl Keeper {
         }
         // A source that has never worked is most likely set up wrongly, and isn't waited for.
         let have_expired = || self.held.lock().as_ref().is_some_and(|held| !held.is_good());
-        let must_wait = |_: &_| have_expired() && !limits::is_ending() && matches!(self.source, Source::Profile(_));
-        let held = match (|| self.source.fetch()).retry(PAUSES).when(must_wait).await {
+        let must_wait = || have_expired() && matches!(self.source, Source::Profile(_));
+        let setback = |_: &_| if must_wait() { Setback::Outage(None) } else { Setback::Lasting };
+        let held = match patience::retry(|_| self.source.fetch(), setback).await {
             Ok(renewed) => renewed,
             Err(error) => Held { renew_at: Instant::now() + PAUSE_AFTER_FAILURE, ..self.good_keys().ok_or(error)? },
         };

@@ -3,14 +3,15 @@
 use crate::answers::{COPY_SOURCE, element};
 use crate::bucket::Request;
 use crate::error::{Error, ErrorKind, Result};
-use crate::limits::{FIRST_SILENCE_MAX, REQUESTS_MAX, SILENCES_MAX, is_ending};
+use crate::limits::REQUESTS_MAX;
 use crate::object::{Head, Metadata, Object, real_etag};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::Method;
 use http::header::{ETAG, SERVER};
 use object_store::multipart::{MultipartStore, PartId};
-use object_store::{Attribute, Attributes};
+use object_store::{Attribute, Attributes, ObjectStore, PutPayload};
+use offshoot_web::patience::{FIRST_SILENCE_MAX, SILENCES_MAX, is_ending};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -68,10 +69,13 @@ struct ListedPart {
 impl Object {
     /// The content type follows from the key's extension.
     pub async fn begin_upload(&self, metadata: &Metadata) -> Result<Upload> {
-        let own = metadata.iter().map(|(name, value)| (Attribute::Metadata(name.clone().into()), value.clone()));
-        let attributes = Attributes::from_iter(own.chain([(Attribute::ContentType, content_type(self.key()).into())]));
-        let id = self.bucket.client.create_multipart_opts(&self.key, attributes.into()).await;
+        let id = self.bucket.client.create_multipart_opts(&self.key, self.attributes(metadata).into()).await;
         Ok(Upload { object: self.clone(), id: id.map_err(|error| self.cant("write", error))? })
+    }
+
+    fn attributes(&self, metadata: &Metadata) -> Attributes {
+        let own = metadata.iter().map(|(name, value)| (Attribute::Metadata(name.clone().into()), value.clone()));
+        Attributes::from_iter(own.chain([(Attribute::ContentType, content_type(self.key()).into())]))
     }
 
     /// Aborts the chosen ones among the unfinished uploads below this folder, whoever began them.
@@ -247,6 +251,18 @@ impl Upload {
             return self.complete_with(&listed).await;
         }
         completed
+    }
+
+    /// The same for one with no parts, which no store completes. The object is put, unless the upload has been aborted.
+    pub async fn complete_empty(&self, metadata: &Metadata) -> Result<Option<String>> {
+        let (object, lost) = (&self.object, Error { kind: ErrorKind::Missing, message: "NoSuchUpload".into() });
+        if self.is_lost(0).await {
+            return Err(object.cant("write", lost));
+        }
+        let put = object.bucket.client.put_opts(&object.key, PutPayload::new(), object.attributes(metadata).into());
+        let etag = put.await.map_err(|error| object.cant("write", error))?.e_tag;
+        self.clone().abort().await;
+        Ok(real_etag(etag))
     }
 
     async fn complete_with(&self, etags: &[String]) -> Result<Option<String>> {

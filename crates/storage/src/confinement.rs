@@ -103,5 +103,5 @@ pub fn check_links_in(folder: &Path) -> Result<(), crate::Error> {
 /// `image` is a name as a program gives it.
 pub fn check_registry(image: &str) -> std::result::Result<(), String> {
     let url = image.split_once('/').and_then(|(registry, _)| Url::parse(&format!("http://{registry}")).ok());
-    url.iter().try_for_each(offshoot_web::check_url)
+    url.iter().try_for_each(offshoot_web::check_url).map_err(|closed| closed.to_string())
 }

@@ -321,7 +321,7 @@ impl Store {
             crate::seal::discard(root);
             root.folder.remove_data();
         } else {
-            let is_ours = || root.folder.ownership(offshoot_s3::limits::FIRST_SILENCE_MAX) == Ownership::Ours;
+            let is_ours = || root.folder.ownership(offshoot_web::patience::FIRST_SILENCE_MAX) == Ownership::Ours;
             _ = remote::remove_pieces_if(&root.folder.path, is_ours);
         }
         if succeeded { verdict } else { Ok(()) }

@@ -5,6 +5,7 @@ mod refusal;
 mod verifier;
 
 pub use identity::server_config;
+pub use refusal::Untrusted;
 pub use verifier::{client_config, client_config_adding};
 
 use rustls::ClientConfig;

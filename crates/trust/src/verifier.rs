@@ -121,7 +121,8 @@ impl ServerCertVerifier for Verifier {
             return Ok(verified);
         }
         let explain = |error| refusal::explain(error, self.file.as_deref());
-        let verdict = self.load().map_err(refusal::failure).and_then(|current| verify(&current).map_err(explain));
+        let unloaded = |error: io::Error| refusal::failure(error.to_string(), self.file.is_none());
+        let verdict = self.load().map_err(unloaded).and_then(|current| verify(&current).map_err(explain));
         match &self.fallback {
             Some(fallback) if verdict.is_err() => {
                 fallback.verify_server_cert(certificate, intermediates, name, ocsp, now).or(verdict)

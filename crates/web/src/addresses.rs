@@ -2,11 +2,25 @@
 
 use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use std::error::Error;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::OnceLock;
 
-/// How the refusal of an address ends. The HTTP library passes only its text on.
-pub const CLOSED_ADDRESS: &str = "is the machine's own or its cloud's, and this run is isolated";
+/// With what the address is.
+#[derive(Debug)]
+pub struct ClosedAddress(String);
+
+impl std::fmt::Display for ClosedAddress {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "the address {} is the machine's own or its cloud's, and this run is isolated", self.0)
+    }
+}
+
+impl Error for ClosedAddress {}
+
+pub fn is_closed_address(error: &reqwest::Error) -> bool {
+    std::iter::successors(error.source(), |&cause| cause.source()).any(|cause| cause.is::<ClosedAddress>())
+}
 
 static ALLOWED_ORIGINS: OnceLock<Vec<String>> = OnceLock::new();
 
@@ -25,25 +39,26 @@ fn is_closed(address: IpAddr) -> bool {
 }
 
 /// For an address that a URL spells out. [`OpenAddresses`] sees to names.
-pub fn check_url(url: &Url) -> Result<(), String> {
+pub fn check_url(url: &Url) -> Result<(), ClosedAddress> {
     let host = url.host_str().unwrap_or_default();
     let is_open = host != "localhost" && !host.trim_matches(['[', ']']).parse().is_ok_and(is_closed);
     match is_open || ALLOWED_ORIGINS.get().is_none_or(|allowed| allowed.contains(&url.origin().ascii_serialization())) {
         true => Ok(()),
-        false => Err(format!("the address {host} {CLOSED_ADDRESS}")),
+        false => Err(ClosedAddress(host.into())),
     }
 }
 
 /// Where another program may connect for this URL. It is empty if the URL itself decides that. It blocks.
 pub fn open_addresses(url: &Url) -> Result<Vec<SocketAddr>, String> {
-    check_url(url)?;
+    check_url(url).map_err(|closed| closed.to_string())?;
     let Some(name) = url.domain().filter(|&name| name != "localhost") else { return Ok(Vec::new()) };
     keep_open(name, url.socket_addrs(|| None).map_err(|error| format!("{name}: {error}"))?)
+        .map_err(|closed| closed.to_string())
 }
 
-fn keep_open(name: &str, mut addresses: Vec<SocketAddr>) -> Result<Vec<SocketAddr>, String> {
+fn keep_open(name: &str, mut addresses: Vec<SocketAddr>) -> Result<Vec<SocketAddr>, ClosedAddress> {
     addresses.retain(|address| !is_closed(address.ip()));
-    if addresses.is_empty() { Err(format!("the address of {name} {CLOSED_ADDRESS}")) } else { Ok(addresses) }
+    if addresses.is_empty() { Err(ClosedAddress(format!("of {name}"))) } else { Ok(addresses) }
 }
 
 pub struct OpenAddresses;

@@ -1,8 +1,9 @@
 //! The one maker of HTTP clients for addresses that a program names.
 
 mod addresses;
+pub mod patience;
 
-pub use addresses::{CLOSED_ADDRESS, check_url, close_own_addresses, open_addresses};
+pub use addresses::{check_url, close_own_addresses, is_closed_address, open_addresses};
 
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, Url};

@@ -4,10 +4,11 @@ use super::answering::Answering;
 use super::service::ServiceArgs;
 use crate::Treatments;
 use crate::error::{Error, Result};
+use crate::next_step::Way;
 use crate::relative_names::relative_names;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
-use offshoot_core::Status;
+use offshoot_core::{Outcome, Status};
 use offshoot_os::Patient;
 use offshoot_run::{Options, Sources, secrets};
 use offshoot_service::model::{Origin, Run, RunStatus, Submission};
@@ -150,7 +151,8 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
     let mut stderr = Printing::new(RunFile::Stderr, printed[1], Patient(io::stderr()));
     // The run has been accepted, so no status may say that nothing ran.
     let unknown = |error| Error::failed(format!("cannot follow run {id} to its end, though it carries on: {error}"));
-    let Run { status, message, .. } = client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
+    let Run { status, message, superseded_by, .. } =
+        client.follow_to_end(id, &mut stdout, &mut stderr).await.map_err(unknown)?;
     // Before the download, after which the run may expire.
     let mut checked = Ok(());
     if status == RunStatus::Ended(Status::Succeeded) {
@@ -174,9 +176,11 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
         Ok(Status::Succeeded) => downloaded.and(checked).map_err(Error::failed),
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
-            let way = format!("\nTo carry on in the service: offshoot submit --resume {id}");
-            let text =
-                format!("offshoot: {name}: {message}{}", crate::error::advice(&message, way).unwrap_or_default());
+            // A run that has saved nothing has no outcome of its own.
+            let saved = client.status(id, true).await.ok().and_then(|json| serde_json::from_str::<Outcome>(&json).ok());
+            let recurs = saved.is_some_and(|saved| saved.status == status && saved.recurs);
+            let way = Way::after(&Outcome { recurs, ..Outcome::new(status, &message) }, superseded_by.is_some());
+            let text = format!("offshoot: {name}: {message}\n{}", way.in_service(id));
             Err(Error { status, text, coloured: None, refusal: None })
         }
         Err(_) => Err(Error::failed(format!("run {id} ended, and somebody has resumed it since"))),

@@ -60,13 +60,18 @@ fn answer(folder: &Path, id: &str, login: &str, mut socket: TcpStream) -> std::i
         return Ok(());
     };
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
-    let (status, rest): (_, Vec<u8>) = if path == "/object" {
+    // Each line of this file is the end of a path, and turns away one request for it.
+    let busy = std::fs::read_to_string(folder.join("busy")).unwrap_or_default();
+    let (status, rest): (_, Vec<u8>) = if let Some(end) = busy.lines().find(|end| path.ends_with(end)) {
+        std::fs::write(folder.join("busy"), busy.replacen(&format!("{end}\n"), "", 1))?;
+        ("503 Busy", b"\r\n".into())
+    } else if path == "/object" {
         ("200 OK", b"content-length: 6\r\n\r\nlarge\n".into())
     } else if header("authorization") != format!("Basic {login}")
         || path.ends_with("/objects/batch") && folder.join("lfs-has-other-logins").exists()
     {
         ("401 Unauthorized", b"www-authenticate: Basic realm=\"git\"\r\n\r\n".into())
-    } else if path.ends_with("/objects/batch") && folder.join("lfs-refuses").exists() {
+    } else if path.ends_with("/objects/batch") && folder.join("lfs-refuses").exists() && !path.starts_with("/assets/") {
         ("403 Forbidden", b"\r\n".into())
     } else if path.ends_with("/objects/batch") {
         // A file of this name sends downloads elsewhere.

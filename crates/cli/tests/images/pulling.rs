@@ -3,6 +3,8 @@
 use crate::registry::{ARCHITECTURE, Layer, PASSWORD};
 use crate::site::*;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 
 pub const VERSION: &str = r#"exec(["cat", "/version"]).stdout on engine(image: image)"#;
 const NOTHING: &str = r#"exec(["true"]) on engine(image: image)"#;
@@ -58,7 +60,36 @@ fn engines_share_one_pull_and_a_digest_then_needs_no_registry() {
     assert_eq!(site.registry.downloads(&Layer::busybox()), 1);
     site.registry.server.kill();
     assert_eq!(site.output(VERSION, &format!("image={}/tools@{digest}", site.registry.address)), "one");
-    site.assert_fails(NOTHING, "", "Connection refused");
+    // A registry that is away would be waited for.
+    let successor = TcpListener::bind(&site.registry.address).unwrap();
+    std::thread::spawn(move || serve(successor, |_| b"HTTP/1.0 404 None\r\n\r\n".into()));
+    site.assert_fails(NOTHING, "", "answered 404");
+}
+
+/// `answer` is given a request's head.
+fn serve(listener: TcpListener, answer: impl Fn(String) -> Vec<u8>) {
+    for mut socket in listener.incoming().flatten() {
+        let lines = BufReader::new(&socket).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+        let reply = answer(String::from_iter(lines.map(|line| line + "\r\n")));
+        _ = socket.write_all(&reply);
+    }
+}
+
+#[test]
+#[ignore = "needs root, docker-registry and a static busybox"]
+fn a_layer_comes_through_any_number_of_broken_connections() {
+    let site = Site::new(ROOT);
+    site.push_version("one");
+    let (relay, registry) = (TcpListener::bind("127.0.0.1:0").unwrap(), site.registry.address.clone());
+    let image = format!("image={}/tools:1", relay.local_addr().unwrap());
+    let cut_short = move |head: String| {
+        let (mut socket, mut reply) = (TcpStream::connect(&registry).unwrap(), Vec::new());
+        write!(socket, "{}\r\n", head.replace("HTTP/1.1", "HTTP/1.0")).unwrap();
+        socket.take(200_000).read_to_end(&mut reply).unwrap();
+        reply
+    };
+    std::thread::spawn(move || serve(relay, cut_short));
+    assert_eq!(site.output(VERSION, &image), "one");
 }
 
 #[test]

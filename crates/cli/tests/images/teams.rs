@@ -350,6 +350,26 @@ fn a_repository_leads_only_to_open_addresses() {
 }
 
 #[test]
+#[ignore = "needs root, git-lfs, nft, docker-registry and a static busybox"]
+fn lfs_files_come_as_they_would_without_isolation() {
+    let mut teams = Teams::new();
+    teams.site.shell(&format!("mkdir served; echo {PASSWORD} > key"));
+    make_repositories(&teams.site.path("served"));
+    let url = serve_repositories(&teams.site.path("served"), OUTSIDE);
+    teams.serve("");
+    let body = format!(r#"sh("cat large.bin", files: read_git("{url}/app.git", token: key)) | stdout()"#);
+    for change in [
+        "printf '/object\\n%.0s' 1 2 3 4 > ../busy".into(),
+        format!("sed 's/sha256:.*/sha256:{}/' large.bin > sample.txt", "1".repeat(64)),
+        format!("git config -f .lfsconfig remote.origin.lfsurl {url}/assets; : > ../lfs-refuses"),
+    ] {
+        let commit = "GIT_CONFIG_NOSYSTEM=1 git add .; git commit -qm next --allow-empty";
+        crate::git_server::with_git(&teams.site.path("served/app.git"), &format!("{change}; {commit}"));
+        teams.assert_says("red", &body, "key=file:key", 0, "large\n");
+    }
+}
+
+#[test]
 #[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_registry_leads_to_no_closed_address() {
     let mut teams = Teams::new();

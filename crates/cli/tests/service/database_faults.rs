@@ -133,16 +133,17 @@ fn the_servers_certificate_is_checked() {
             for name in ca other; do openssl req -x509 $key -subj /CN=$name -keyout $name.key -out $name.crt; done
             openssl req -x509 $key -subj /CN=server -keyout server.key -out server.crt -CA ca.crt -CAkey ca.key \
                 -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+        let [database, state] = shared.options();
+        let refusal = |query: &str| Service::stopped().command(&["serve", &format!("{database}{query}"), &state], 2).1;
+        assert_contains(refusal("?sslmode=verify-full"), "Add sslmode=disable");
         shared.database.control(&["stop"]);
         shared.database.run("sh", &["-ec", make]);
         shared.database.configure("ssl = on");
         shared.database.start();
         let trusting = |name| format!("?sslmode=verify-full&sslrootcert={}", shared.database.path(name).display());
-        let [database, state] = shared.options();
-        assert_contains(
-            Service::stopped().command(&["serve", &(database + &trusting("other.crt")), &state], 2).1,
-            "sslrootcert=FILE",
-        );
+        let said = refusal(&trusting("other.crt"));
+        assert!(said.contains("neither it nor its authority is in `") && !said.contains("Add ssl"), "{said}");
+        assert_contains(refusal("?sslmode=verify-full"), "Add sslrootcert=FILE");
         shared.url += &trusting("ca.crt");
         await_database(&shared.replica(&[]));
     });

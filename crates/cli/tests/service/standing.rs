@@ -91,6 +91,7 @@ fn a_root_that_no_service_looks_after_ends_at_its_next_claim_once_it_is_supersed
         service.release("old");
         assert_eq!(root.exit_code(), Some(130), "{claim}: {}", service.read("said"));
         assert_contains(service.read("said"), &format!("run {new} of the group `site` has superseded it"));
+        assert!(!service.read("said").contains("offshoot resume"), "{}", service.read("said"));
         service.expect(&new, "succeeded");
         assert_eq!((service.read("live"), service.read("old.cleaned")), ("new\n".into(), "failed\ncancelled\n".into()));
     }

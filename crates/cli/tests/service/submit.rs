@@ -25,6 +25,10 @@ fn it_ends_with_the_exit_code_of_the_run() {
     let (_, said) = service.command(&["submit", "fails.flow", "--wait"], 1);
     assert!(said.contains("offshoot submit --resume") && !said.contains("offshoot resume"), "{said}");
     assert_contains(said, "] oops\n");
+    service.write("ends.flow", r#"treatment main() { fail("no") }"#);
+    let (_, said) = service.command(&["submit", "ends.flow", "--wait"], 1);
+    assert!(!said.contains("--resume"), "{said}");
+    service.command(&["submit", "fails.flow", "--reuse", said.split_once("--reuse ").unwrap().1.trim(), "--wait"], 1);
     service.command(&["submit", "fails.flow", "x=1"], 2);
     service.command(&["submit", "waits.flow", "--wait", "--deadline", "200ms"], 3);
     let (id, _) = service.command(&["submit", "sleeps.flow"], 0);

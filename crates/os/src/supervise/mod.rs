@@ -49,7 +49,7 @@ pub use system::network::check_firewall;
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWatch, PipeWriter};
 pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
-pub use tether::run_tethered;
+pub use tether::{lend, run_tethered};
 
 /// Set for an engine that is started in its commands' image. It lists the variables that aren't the image's own.
 pub const ADDED_ENV_VARIABLE: &str = "OFFSHOOT_ADDED_ENV";

@@ -22,6 +22,8 @@ use std::sync::Arc;
 const STATE_BYTES_MAX: usize = 2048;
 /// How the name of a batch starts. Up to 0.2.0 it was the key of an object, which may be in the bucket.
 const KEPT_BY_ROOT: &str = ".offshoot-batch-";
+/// For an empty file, on a store that refuses an empty part. Its upload only stands for the right to put it.
+pub const NO_PARTS: &str = "no parts";
 
 /// A multipart upload that has all its parts and is not completed, so that nobody can see it. Or an empty folder, for
 /// which nothing needs staging.
@@ -34,7 +36,7 @@ pub struct Staged {
     pub id: String,
     /// What its metadata holds, by which the object can be told from any other.
     pub stamp: String,
-    /// The ETags of an upload's parts, or a folder's metadata as `NAME=VALUE`.
+    /// The ETags of an upload's parts, or a folder's metadata as `NAME=VALUE`. Or [`NO_PARTS`], and such metadata.
     pub parts: Vec<String>,
     pub content: Prefix,
 }
@@ -46,11 +48,15 @@ impl Staged {
         Ok((!self.id.is_empty()).then(|| offshoot_s3::Upload { object, id: self.id.clone() }))
     }
 
-    pub fn set_folder_metadata(&mut self, metadata: &Metadata) {
+    pub fn etags(&self) -> &[String] {
+        if self.parts.first().is_some_and(|first| first == NO_PARTS) { &[] } else { &self.parts }
+    }
+
+    pub fn set_metadata(&mut self, metadata: &Metadata) {
         self.parts = metadata.iter().map(|(name, value)| format!("{name}={value}")).collect();
     }
 
-    pub fn folder_metadata(&self) -> Metadata {
+    pub fn metadata(&self) -> Metadata {
         let pairs = self.parts.iter().filter_map(|pair| pair.split_once('='));
         pairs.map(|(name, value)| (name.into(), value.into())).collect()
     }

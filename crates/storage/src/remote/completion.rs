@@ -74,7 +74,7 @@ impl Completion {
         let check = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
             // In this order, since the last root's completion may still be at work.
-            let (is_lost, object) = (upload.is_lost(staged.parts.len()).await, &upload.object);
+            let (is_lost, object) = (upload.is_lost(staged.etags().len()).await, &upload.object);
             match object.head().await? {
                 Some(head) if is_published(root, object, &head, staged).await? => note_completed(root, staged)?,
                 Some(head) if is_of_a_rival(&head, staged)? => {
@@ -127,7 +127,7 @@ impl Completion {
         if is_stranded(root, object, staged)? {
             return Ok(());
         }
-        let (head, is_lost) = futures::future::join(object.head(), upload.is_lost(staged.parts.len())).await;
+        let (head, is_lost) = futures::future::join(object.head(), upload.is_lost(staged.etags().len())).await;
         note(root, looking(sink, !head.as_ref().is_err_and(|error| error.kind == ErrorKind::Denied)))?;
         match unless_forbidden(root, head)? {
             Some(head) if is_published(root, object, &head, staged).await? => Ok(()),
@@ -174,7 +174,7 @@ impl Publisher for Completion {
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let publish = async |staged: &Staged| match staged.upload(&self.target)? {
             Some(upload) => publish_once(root, staged, upload).await.map(|()| root.leftovers.note_published()),
-            None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.folder_metadata()).await?),
+            None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.metadata()).await?),
         };
         let note = |batch: &[Staged]| {
             let mut written = Paths::default();
@@ -315,7 +315,10 @@ async fn publish_upload(root: &Root, staged: &Staged, upload: Upload) -> Result<
         return Ok(());
     }
     // Amazon dates an upload from its start, so an object that was put since then wins over it, with no error.
-    let completed = upload.complete(&staged.parts).await;
+    let completed = match staged.etags() {
+        [] => upload.complete_empty(&staged.metadata()).await,
+        etags => upload.complete(etags).await,
+    };
     match (completed, unless_forbidden(root, object.head().await)) {
         // The answer to an earlier try may have been lost.
         (_, Ok(Some(head))) if has_stamp(&head, staged) => {

@@ -73,7 +73,7 @@ fn check_staged(store: &Arc<Store>, target: &Object, state: &SinkState) -> Resul
     let acknowledged = || ask(store.clone(), Question::Acknowledged(state.first().into()));
     let check = async |staged: &Staged| match staged.upload(target)? {
         // The root may have completed it just now.
-        Some(upload) if upload.is_lost(staged.parts.len()).await && staged.index >= acknowledged().await? => {
+        Some(upload) if upload.is_lost(staged.etags().len()).await && staged.index >= acknowledged().await? => {
             Err(Fault::StaleState)
         }
         _ => Ok(()),
@@ -172,7 +172,7 @@ impl Uploader {
             let offered: Option<Staged> = ask_for(store.clone(), Question::Offered { bucket, key, token }).await?;
             if let Some(staged) = offered
                 && let Some(upload) = staged.upload(&object)?
-                && !upload.is_lost(staged.parts.len()).await
+                && !upload.is_lost(staged.etags().len()).await
             {
                 return Ok(staged);
             }

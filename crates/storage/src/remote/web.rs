@@ -16,26 +16,19 @@ use crate::prefix::Prefix;
 use crate::root::Root;
 use crate::sources::changed;
 use crate::store::Store;
-use backon::Retryable;
 use bytes::{Buf, Bytes};
 use offshoot_s3::explain;
-use offshoot_s3::limits::{FIRST_SILENCE_MAX, LAST_SILENCE_MAX, OUTAGE_MAX, PAUSES, is_passing};
 use offshoot_treatment::{Fault, Input, Memory, Output, Start, Treatment, Want};
-use offshoot_web::CLOSED_ADDRESS;
+use offshoot_web::patience::{self, FIRST_SILENCE_MAX, LONG_SILENCE_MAX, OUTAGE_MAX, Setback, is_passing};
 use reqwest::header::{
-    ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, RETRY_AFTER, TRANSFER_ENCODING,
+    ACCEPT_ENCODING, CONTENT_RANGE, ETAG, HeaderName, IF_MATCH, LAST_MODIFIED, RANGE, TRANSFER_ENCODING,
 };
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
-/// In a row that bring no new byte. Fewer than for object storage, since each may download much again. An outage
-/// gets as many, and more until it has lasted for [`OUTAGE_MAX`].
-const RETRIES_MAX: usize = 6;
-/// How long `resume` tries to learn whether a URL has changed.
-const CHECK_TIME_MAX: Duration = Duration::from_secs(30);
 /// A stretch takes what comes in this time, up to this length. Each costs the root a journal entry.
 const STRETCH_TIME_MAX: Duration = Duration::from_millis(100);
 const STRETCH_BYTES_MAX: usize = 512 << 10;
@@ -51,7 +44,7 @@ fn client(is_narrow: bool) -> Result<&'static Client> {
         // On a shared HTTP/2 connection, downloads that wait their turn would leave no room for the one that is wanted.
         let window = if is_narrow { NARROW_WINDOW_BYTES } else { ANSWER_BYTES_MAX };
         let builder = builder.pool_max_idle_per_host(0).http2_initial_stream_window_size(window as u32);
-        let builder = builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LAST_SILENCE_MAX);
+        let builder = builder.connect_timeout(FIRST_SILENCE_MAX).read_timeout(LONG_SILENCE_MAX);
         builder.build().map_err(|error| explain(&error))
     });
     client.as_ref().map_err(|why| Fault::Failed(format!("can't make web requests: {why}")))
@@ -66,7 +59,7 @@ pub fn request(method: reqwest::Method, url: &str, is_narrow: bool) -> Result<re
     Ok(client(is_narrow)?.request(method, url))
 }
 
-fn closed(why: String) -> Fault {
+fn closed(why: impl std::fmt::Display) -> Fault {
     Fault::Trouble(format!("can't read a URL: {why}"))
 }
 
@@ -152,7 +145,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
 
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
 pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
-    let answer = offshoot_s3::limits::briefly(CHECK_TIME_MAX, look(url, url, true)).await.and_then(Result::ok);
+    let answer = patience::briefly(OUTAGE_MAX, look(url, url, true)).await.and_then(Result::ok);
     let was_missing = root.identities.lock().is_missing(key_of(&url))?;
     let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
         return Ok(was_missing);
@@ -187,27 +180,15 @@ pub fn is_absent(url: &str, name: &str, start: &Start) -> Result<bool> {
 async fn look(url: &str, name: &str, is_narrow: bool) -> Result<Response> {
     let once = || async {
         let answer = get(url, is_narrow)?.header(ACCEPT_ENCODING, "identity").send().await?;
-        if is_passing(answer.status()) { Err(Trouble::of_busy(&answer)) } else { Ok(answer) }
+        if is_passing(answer.status()) { Err(Trouble::of_answer(&answer)) } else { Ok(answer) }
     };
     with_retries(name, once).await
 }
 
-async fn with_retries<T, F: Future<Output = Result<T, Trouble>>>(name: &str, once: impl FnMut() -> F) -> Result<T> {
-    let (began, mut retries) = (Instant::now(), [0; 2]);
-    let pause = move |trouble: &Trouble, usual: Option<Duration>| {
-        let retries = &mut retries[usize::from(matches!(trouble, Trouble::Broken(_)))];
-        *retries += 1;
-        match trouble {
-            Trouble::Outage(_, asked) if *retries <= RETRIES_MAX || began.elapsed() < OUTAGE_MAX => {
-                usual.map(|usual| usual.max(asked.unwrap_or_default().min(LAST_SILENCE_MAX)))
-            }
-            Trouble::Broken(_) if *retries <= RETRIES_MAX => usual,
-            _ => None,
-        }
-    };
-    once.retry(PAUSES.with_total_delay(None)).adjust(pause).await.or_else(|trouble| match trouble {
+async fn with_retries<T, F: Future<Output = Result<T, Trouble>>>(name: &str, mut once: impl FnMut() -> F) -> Result<T> {
+    patience::retry(|_| once(), Trouble::setback).await.or_else(|trouble| match trouble {
         Trouble::Final(fault) => Err(fault),
-        Trouble::Outage(why, _) | Trouble::Broken(why) => fail(format!("can't read `{name}`: {why}")),
+        Trouble::Servers(why, _) => fail(format!("can't read `{name}`: {why}")),
     })
 }
 
@@ -245,17 +226,23 @@ struct Download {
     stretch: Bytes,
 }
 
-enum Trouble {
-    /// The server is busy or out of reach. With the pause that it asks for.
-    Outage(String, Option<Duration>),
-    /// Its answer was cut, or of no use.
-    Broken(String),
+pub enum Trouble {
+    Servers(String, Setback),
     Final(Fault),
 }
 
 impl Trouble {
-    fn of_busy(answer: &Response) -> Self {
-        Self::Outage(format!("the server answers {}", answer.status()), asked_pause(answer))
+    /// For one that isn't a success.
+    pub fn of_answer(answer: &Response) -> Self {
+        Self::Servers(format!("the server answers {}", answer.status()), Setback::of_answer(answer))
+    }
+
+    pub fn broken(why: impl Into<String>) -> Self {
+        Self::Servers(why.into(), Setback::Broken)
+    }
+
+    pub fn setback(&self) -> Setback {
+        if let Self::Servers(_, setback) = self { *setback } else { Setback::Lasting }
     }
 }
 
@@ -267,13 +254,9 @@ impl From<Fault> for Trouble {
 
 impl From<reqwest::Error> for Trouble {
     fn from(error: reqwest::Error) -> Self {
-        let is_unanswered = error.is_request();
+        let (is_closed, setback) = (offshoot_web::is_closed_address(&error), Setback::of_error(&error));
         let why = explain(&error.without_url());
-        if why.contains(CLOSED_ADDRESS) {
-            return Self::Final(closed(why));
-        }
-        // The library has no other sign of a certificate that isn't trusted.
-        if is_unanswered && !why.contains("certificate") { Self::Outage(why, None) } else { Self::Broken(why) }
+        if is_closed { Self::Final(closed(why)) } else { Self::Servers(why, setback) }
     }
 }
 
@@ -317,11 +300,11 @@ impl Download {
                 let is_of_same = is_same_page(answer.url(), elsewhere.as_ref().unwrap_or(&url));
                 if !is_of_same && elsewhere.is_some() {
                     self.source = None;
-                    return Err(Trouble::Broken("it redirects to another place".into()));
+                    return Err(Trouble::broken("it redirects to another place"));
                 }
                 let Some(len) = whole_len(&answer, from).filter(|_| is_of_same && etag.is_some()) else {
                     self.asks_for_ranges = false;
-                    return Err(Trouble::Broken("the server gives another range".into()));
+                    return Err(Trouble::broken("the server gives another range"));
                 };
                 self.pin(Edition { etag, len: Some(len) }, Vec::new()).await?;
                 self.skip(&mut answer, 1).await?;
@@ -329,9 +312,9 @@ impl Download {
             (StatusCode::PRECONDITION_FAILED, Some(_)) => changed(&self.name)?,
             (status, _) if redirected.is_some() && !is_passing(status) => {
                 // Its signature may have run out, so the next try asks for a new one.
-                return Err(Trouble::Broken(format!("the server answers {status}")));
+                return Err(Trouble::broken(format!("the server answers {status}")));
             }
-            (status, _) if is_passing(status) => return Err(Trouble::of_busy(&answer)),
+            (status, _) if is_passing(status) => return Err(Trouble::of_answer(&answer)),
             (status, _) => fail(format!("can't read `{}`: the server answers {status}", self.name))?,
         }
         self.has_source_failed = false;
@@ -431,7 +414,7 @@ impl Download {
         match chunk? {
             Some(chunk) => self.hold(chunk),
             None if self.state.version.as_ref().and_then(|it| it.len).is_some_and(|len| len != self.received.len) => {
-                return Err(Trouble::Broken("the answer is too short".into()));
+                return Err(Trouble::broken("the answer is too short"));
             }
             None => self.is_received = true,
         }
@@ -540,13 +523,6 @@ fn header(answer: &Response, name: HeaderName) -> Option<&str> {
 fn whole_len(answer: &Response, from: u64) -> Option<u64> {
     let rest = header(answer, CONTENT_RANGE)?.strip_prefix(&format!("bytes {from}-"))?;
     rest.split_once('/')?.1.parse().ok()
-}
-
-/// `Retry-After` is a number of seconds or a date.
-fn asked_pause(answer: &Response) -> Option<Duration> {
-    let text = header(answer, RETRY_AFTER)?;
-    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
-    text.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 impl Treatment for Download {

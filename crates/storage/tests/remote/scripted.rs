@@ -341,6 +341,48 @@ fn upload_through_errors(value_bytes_max: usize) {
 }
 
 #[test]
+fn a_range_may_come_with_200_and_an_upload_begin_under_any_name() {
+    let replies = [
+        ("HEAD", reply(501, "")),
+        ("GET", reply(200, "x")),
+        ("GET", reply(200, "x")),
+        ("POST", reply(200, "<InitiateMultipartUpload><UploadId>1</UploadId></InitiateMultipartUpload>")),
+    ];
+    with_replies(replies, || {
+        assert_eq!(bytes_of(&Engine::detached().read("read", &["s3://test/a"]).unwrap()), b"x");
+        let object = offshoot_s3::Object::parse("s3://test/b").unwrap();
+        let begin = async { object.begin_upload(&Default::default()).await };
+        assert_eq!(offshoot_s3::wait(begin).unwrap().id, "1");
+    });
+}
+
+#[test]
+fn an_empty_file_is_put_where_an_empty_part_is_refused() {
+    let mut stamp = None::<String>;
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        "POST" if request.contains("uploads") => upload_begins(),
+        "PUT" if request.contains("partNumber") => error(400, "InvalidRequest"),
+        "PUT" => {
+            stamp = Some(Vec::from_iter(request.lines().filter(|line| line.starts_with("x-amz-meta"))).join("\r\n"));
+            reply(200, "")
+        }
+        "HEAD" => stamp.as_deref().map_or(reply(404, ""), stamped),
+        "GET" if request.contains("uploadId") => reply(200, "<ListPartsResult></ListPartsResult>"),
+        "GET" => page([("", 0); 0], ""),
+        "DELETE" => reply(204, ""),
+        _ => error(403, "OffScript"),
+    };
+    with_script(answer, || {
+        let (base, object) = (tempfile::tempdir().unwrap(), offshoot_s3::Object::parse("s3://test/a").unwrap());
+        let engine = Engine::create(base.path());
+        let state = engine.stage("write", 1, "s3://test/a", &[]).unwrap();
+        assert!(offshoot_s3::wait(object.head()).unwrap().is_none());
+        engine.commit(&state).unwrap();
+        assert!(!offshoot_s3::wait(object.head()).unwrap().unwrap().metadata.is_empty());
+    });
+}
+
+#[test]
 fn a_put_that_gets_no_answer_is_sent_again_until_the_run_has_failed() {
     with_replies([("PUT", reply(SILENCE, "")), ("PUT", reply(200, "")), ("PUT", reply(SILENCE, ""))], || {
         assert_eq!(notes::write("s3://test/note", b"x".into()), Ok(()));

@@ -9,7 +9,6 @@ use std::path::Path;
 
 pub fn render(report: &Report, state: &Path) -> String {
     let name = report.phase.name();
-    let resume = format!("To carry on: offshoot resume {}", crate::shell_word(state));
     let mut lines = match &report.phase {
         Phase::Running(_) | Phase::Ended(offshoot_core::Outcome { status: Status::Succeeded, .. }) => vec![name],
         Phase::Silent(reason) => vec![format!("{name}, but {reason}")],
@@ -18,7 +17,10 @@ pub fn render(report: &Report, state: &Path) -> String {
             format!("{name}: the last root was started from another folder or machine, and may still be running"),
             "Ask there, or ask its service. A `resume` would stop that root.".into(),
         ],
-        Phase::Interrupted => vec![format!("{name}: the root engine died"), resume],
+        Phase::Interrupted => {
+            let death = offshoot_core::Outcome::new(Status::Failed, "the root engine died");
+            vec![format!("{name}: {}", death.message), crate::next_step::after(&death, state)]
+        }
     };
     lines.extend(approvals(&report.approvals));
     lines.join("\n") + "\n" + &details(report)

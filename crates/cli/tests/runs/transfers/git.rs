@@ -183,6 +183,8 @@ fn a_token_brings_private_submodules_and_lfs_files_and_is_stored_nowhere() {
         with_git(folder.root(), change);
         assert_eq!(folder.run(program, &words).text(), "2\nlibrary\nlarge\n");
     }
+    with_git(folder.root(), "for it in scratch/*/mirror-*/config; do echo damaged! > $it; done");
+    assert_eq!(folder.run(program, &words).text(), "2\nlibrary\nlarge\n");
     assert_eq!(with_git(folder.root(), &format!("grep -rl {PASSWORD} .")), "./token\n");
 }
 
@@ -322,4 +324,58 @@ fn a_fetch_that_fails_twice_is_tried_again() {
         with_git(folder.root(), "mkdir -p bin; install busy-git bin/git");
         assert_eq!(folder.run(PROGRAM, &format!("url=app.git {flags}")).text(), format!("{LISTED}2\nlibrary\n"));
     }
+}
+
+#[test]
+#[ignore = "needs git-lfs"]
+fn busy_servers_are_waited_out() {
+    let (folder, served) = (Folder::new(), repositories());
+    let url = serve_repositories(served.root(), "127.0.0.1");
+    let program = r#"treatment main(url: String, token: Secret) {
+        sh("cat large.bin", files: read_git(url, token: token)) | stdout()
+    }"#;
+    folder.write("token", PASSWORD);
+    served.write("busy", "app.git/info/refs\nlib.git/git-upload-pack\n/objects/batch\n".repeat(4));
+    assert_eq!(folder.run(program, &format!("url={url}/app.git token=file:token --no-cache")).text(), "large\n");
+    assert_eq!(served.text("busy"), "");
+}
+
+/// Stands in for SSH to JGit, which speaks protocol 2 but gives only what a ref names.
+const JGIT: &str = r#"import os, shlex, subprocess, sys
+repository, client = shlex.split(sys.argv[-1])[1], sys.stdin.buffer
+env = {"PATH": os.environ["PATH"], "GIT_PROTOCOL": "version=2"}
+tips = subprocess.check_output(["git", "-C", repository, "for-each-ref", "--format=%(objectname)"], env=env).split()
+server = subprocess.Popen(["git", "upload-pack", repository], stdin=subprocess.PIPE, env=env, bufsize=0)
+while size := client.read(4):
+    line = client.read(max(int(size, 16) - 4, 0))
+    if line.startswith(b"want ") and line.split()[1] not in tips:
+        server.kill()
+        os.write(1, b"0016ERR want not valid")
+        os.close(1)
+        client.read()
+        break
+    server.stdin.write(size + line)
+"#;
+
+#[test]
+fn a_server_that_gives_only_its_tips_serves_all_that_its_refs_lead_to() {
+    let folder = repositories();
+    let script = "git checkout -qb private; for n in 3 4; do echo $n > version; git commit -qm $n version; done
+        git rev-parse HEAD~; git checkout -q main; git update-ref -d refs/pull/7/head";
+    let private = with_git(&folder.path("app.git"), script);
+    folder.write("jgit.py", JGIT);
+    folder.write("p.flow", PROGRAM);
+    let read = |revision: &str| {
+        let mut run = folder.command(&crate::places::binary());
+        run.args(["run", "p.flow", "-q", "--scratch", "scratch", "--cache", "cache"]).env("GIT_SSH_VARIANT", "ssh");
+        run.args([format!("url=ssh://127.0.0.1{}", folder.path("app.git").display()), format!("revision={revision}")]);
+        run.env("GIT_SSH_COMMAND", format!("python3 {:?}", folder.path("jgit.py"))).output().unwrap()
+    };
+    for (revision, version) in [("v1", 1), (private.trim(), 3)] {
+        let output = read(revision);
+        assert_eq!(output.stdout, format!("{LISTED}{version}\nlibrary\n").as_bytes(), "{output:?}");
+    }
+    with_git(&folder.path("app.git"), "git branch -qD private");
+    let hidden = read(private.trim());
+    assert!(String::from_utf8_lossy(&hidden.stderr).contains("none of its refs leads to"), "{hidden:?}");
 }

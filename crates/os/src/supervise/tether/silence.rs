@@ -12,12 +12,12 @@ const SILENT_LOOKS_MAX: u32 = 24;
 const BUSY_TICKS_MIN: u64 = 10;
 
 /// The tool leads a session.
-pub fn wait_for(tool: Child, silence_max: Duration) -> io::Result<Output> {
+pub fn wait_for(tool: Child, name: String, silence_max: Duration) -> io::Result<Output> {
     let (session, (running, ended)) = (Pid::from_child(&tool), channel::<()>());
     let watch = move || {
         let (mut last, mut silent_looks) = (None, 0);
         while ended.recv_timeout(silence_max / SILENT_LOOKS_MAX) == Err(RecvTimeoutError::Timeout) {
-            let now = work_of(session);
+            let now = work_of(session, &name);
             let both = std::mem::replace(&mut last, now).zip(now);
             let is_silent = both.is_some_and(|(old, new)| old.0 == new.0 && old.1.abs_diff(new.1) < BUSY_TICKS_MIN);
             silent_looks = if is_silent { silent_looks + 1 } else { 0 };
@@ -33,17 +33,19 @@ pub fn wait_for(tool: Child, silence_max: Duration) -> io::Result<Output> {
     if was_silent { Err(io::ErrorKind::TimedOut.into()) } else { output }
 }
 
-/// The sums of its processes' counts of I/O, and of their ticks on a CPU. `None` if the system doesn't tell.
-fn work_of(session: Pid) -> Option<(u64, u64)> {
+/// The sums of the counts of I/O of the tool's own processes, and of all ticks on a CPU. `None` if the system doesn't tell.
+fn work_of(session: Pid, tool: &str) -> Option<(u64, u64)> {
     let all = fs::read_dir("/proc").ok()?.flatten().filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok());
     let mut sums = None;
     for id in all {
         let Ok(status) = fs::read_to_string(format!("/proc/{id}/stat")) else { continue };
         let field = |index| status.rsplit(')').next()?.split_whitespace().nth(index)?.parse::<u64>().ok();
         if field(3) == Some(session.as_raw_pid() as u64) {
-            let (counts, (moved, ticks)) =
-                (fs::read_to_string(format!("/proc/{id}/io")).ok()?, sums.get_or_insert((0, 0)));
-            *moved += counts.split_whitespace().flat_map(str::parse::<u64>).sum::<u64>();
+            let (moved, ticks) = sums.get_or_insert((0, 0));
+            if status.split_once('(')?.1.starts_with(tool) {
+                let counts = fs::read_to_string(format!("/proc/{id}/io")).ok()?;
+                *moved += counts.split_whitespace().flat_map(str::parse::<u64>).sum::<u64>();
+            }
             *ticks += field(11)? + field(12)?;
         }
     }
@@ -59,6 +61,15 @@ mod tests {
         let mut tool = std::process::Command::new("sh");
         tool.args(["-c", "sleep 600; true"]).stdout(std::process::Stdio::piped());
         let ended = crate::supervise::run_tethered(&mut tool, Duration::from_millis(100));
+        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[test]
+    fn a_helpers_keep_alives_are_no_progress() {
+        let mut tool = std::process::Command::new("sh");
+        let helper = "exec 3<> <(:); while ((SECONDS < 60)); do echo > /dev/null; read -t 0.002 -u 3; done";
+        tool.args(["-c", r#"bash -c "$0"; true"#, helper]);
+        let ended = crate::supervise::run_tethered(&mut tool, Duration::from_secs(1));
         assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }

@@ -46,8 +46,6 @@ const NOT_WHOLE: &str = "it has lost its tables or their keys. Restore its backu
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A search can fetch this many runs in a few milliseconds.
 const FEW_MATCHES_MAX: u32 = if cfg!(test) { 5 } else { 500 };
-const TLS_ADVICE: &str = "Add sslrootcert=FILE to the URL for the certificates to trust, or sslmode=disable on a \
-    network that you trust";
 
 /// What a replica hears from the database.
 pub enum News<'a> {
@@ -111,6 +109,21 @@ impl Drop for Link {
     }
 }
 
+/// Why no connection was made, with any option that could help.
+fn with_advice(error: &tokio_postgres::Error) -> String {
+    // The library shows an error's kind only as its text. A handshake that has begun fails with an error of I/O.
+    let lacks_tls = error.to_string().contains("TLS")
+        && std::error::Error::source(error).is_some_and(|cause| !cause.is::<std::io::Error>());
+    let advice = match offshoot_trust::Untrusted::behind(error) {
+        Some(untrusted) if untrusted.lacks_authorities => {
+            ". Add sslrootcert=FILE to the URL for the certificates to trust"
+        }
+        None if lacks_tls => ". Add sslmode=disable to the URL on a network that you trust",
+        _ => "",
+    };
+    cause(error) + advice
+}
+
 impl Postgres {
     /// Call it within the runtime. It connects at its first use.
     pub fn new(address: Address, purpose: Purpose, if_empty: Result, primary: Primary) -> Self {
@@ -135,10 +148,7 @@ impl Postgres {
                 None => self.drive(config.connect(NoTls).await?),
             })
         };
-        let link = self.within(CONNECT_TIME_MAX, connect)?.map_err(|error: tokio_postgres::Error| {
-            let why = cause(&error);
-            unavailable(&if error.to_string().contains("TLS") { format!("{why}. {TLS_ADVICE}") } else { why })
-        })?;
+        let link = self.within(CONNECT_TIME_MAX, connect)?.map_err(|error| unavailable(&with_advice(&error)))?;
         self.link = Ok(link).into();
         let server = self.set_up().and_then(|()| (self as &dyn Db).column(SERVER, &[]));
         self.server = server.inspect_err(|error| self.link = Err(error.clone()).into())?.remove(0);

@@ -5,7 +5,7 @@
 use super::joining::{self, JoinedPiece};
 use crate::error::{Result, fail};
 use crate::prefix::Prefix;
-use crate::remote::batch::Staged;
+use crate::remote::batch::{NO_PARTS, Staged};
 use crate::remote::leftovers::id_key;
 use crate::remote::metadata::{describe, new_stamp};
 use crate::remote::part::{PART_BYTES_MIN, PARTS_MAX, Part};
@@ -92,7 +92,7 @@ impl Sender {
         let metadata = describe(&stamp, header);
         let mut staged = Staged { index, key: object.key().into(), stamp, ..Staged::default() };
         if header.is_some_and(|header| header.kind == FileKind::Folder) {
-            staged.set_folder_metadata(&metadata);
+            staged.set_metadata(&metadata);
         } else {
             (self.open, self.parts) = (Some(metadata), 0);
         }
@@ -223,10 +223,16 @@ impl Sender {
             staged.id = wait(begin(store.clone(), object.clone(), metadata.clone()))?.id;
         }
         let (begun, object) = (staged.upload(object)?, object.clone());
+        let empty = (bytes == 0).then(|| staged.clone());
         let task = Task::spawn(async move {
-            let upload = if let Some(upload) = begun { upload } else { begin(store, object, metadata).await? };
+            let upload = if let Some(upload) = begun { upload } else { begin(store, object, metadata.clone()).await? };
             match part.send(&upload).await {
                 Err(error) if error.kind == ErrorKind::UploadLost => Err(Fault::StaleState),
+                Err(error) if let (ErrorKind::Other, Some(mut staged)) = (error.kind, empty.clone()) => {
+                    staged.set_metadata(&metadata);
+                    staged.parts.insert(0, NO_PARTS.into());
+                    Ok(Sent::Whole(Staged { id: upload.id, ..staged }))
+                }
                 etag => Ok(Sent::Part { upload_id: upload.id, etag: etag? }),
             }
         })?;

@@ -3,18 +3,21 @@
 //! It leaves the host's store while it is used, so nothing rests on a lock. Runs take turns only to save a fetch.
 //! It saves only bytes: it serves nothing until the servers have accepted this run's own login.
 
-use super::remote::{REFUSAL_VARIABLE, Remote, is_commit_id, with_retries};
+use super::remote::{Failure, REFUSAL_VARIABLE, Remote, is_commit_id, with_retries};
 use super::{fetch, lfs};
 use crate::encoding::key_of;
 use crate::error::{Context, Result};
 use offshoot_filetree::remove_tree;
 use offshoot_graph::FileTime;
 use offshoot_os::path_from_bytes;
+use offshoot_treatment::Fault;
+use offshoot_web::patience::Setback;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,7 +60,7 @@ pub struct Mirror<'a> {
     pub is_granted: bool,
 }
 
-/// Makes `tree`, in which each submodule is an empty folder. If the kept mirror fails, new ones are tried.
+/// Makes `tree`, in which each submodule is an empty folder. If the kept mirror may be at fault, a new one is tried.
 pub fn check_out(
     store: &offshoot_blobs::Store,
     remote: &Remote,
@@ -75,12 +78,17 @@ pub fn check_out(
         let found = Mirror { remote, folder, scratch, is_granted }.check_out(commit, tree);
         found.inspect(|_| _ = GRANTED.lock().insert(grant))
     };
-    let afresh = || use_folder(tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?.path());
-    let Some(folder) = store.take_mirror(key) else { return with_retries(afresh) };
+    let new = tempfile::tempdir_in(scratch).cant("make a folder in", scratch)?;
+    let Some(folder) = store.take_mirror(key) else { return with_retries(|| use_folder(new.path())) };
     let mut has_failed = false;
-    let last = with_retries(|| match has_failed {
-        false => use_folder(&folder).inspect_err(|_| has_failed = true),
-        true => afresh(),
+    let last = with_retries(|| {
+        if !has_failed {
+            match use_folder(&folder) {
+                Err(Failure { setback: Setback::Broken | Setback::Doubt, .. }) => has_failed = true,
+                tried => return tried,
+            }
+        }
+        use_folder(new.path())
     });
     match has_failed && last.is_ok() {
         true => _ = remove_tree(&folder),
@@ -108,35 +116,45 @@ impl Mirror<'_> {
 
     /// For output that may be as long as the tree.
     pub fn git_list(&self, arguments: &[&str]) -> Result<BufReader<File>> {
-        let path = self.scratch.join("list");
-        self.remote
-            .run(self.remote.git(self.folder).args(arguments).stdout(File::create(&path).cant("make", &path)?))?;
-        File::open(&path).map(BufReader::new).cant("read", &path)
+        self.list_by(|git| self.remote.run(git), arguments)
     }
 
-    fn check_out(&self, id: &str, tree: &Path) -> Result<Commit> {
-        let commit = &fetch::commit(self, id)?;
-        let (index, lfs) = (self.scratch.join("index"), lfs::prepare(self, commit)?);
-        let refusal = self.scratch.join("refusal");
-        [&index, &refusal].into_iter().for_each(|file| _ = fs::remove_file(file));
+    pub fn list_by<E: From<Fault>>(
+        &self,
+        run: impl FnOnce(&mut Command) -> Result<Vec<u8>, E>,
+        arguments: &[&str],
+    ) -> Result<BufReader<File>, E> {
+        let path = self.scratch.join("list");
+        run(self.remote.git(self.folder).args(arguments).stdout(File::create(&path).cant("make", &path)?))?;
+        Ok(File::open(&path).map(BufReader::new).cant("read", &path)?)
+    }
+
+    /// Gives `git` for `tree`, which is made anew and empty, as is the index.
+    pub fn begin_tree(&self, tree: &Path) -> Result<impl Fn() -> Command> {
+        let index = self.scratch.join("index");
+        _ = fs::remove_file(&index);
         remove_tree(tree).and_then(|()| fs::create_dir(tree)).cant("make", tree)?;
-        let mut git = self.remote.git(self.folder);
-        git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", index).env(REFUSAL_VARIABLE, &refusal).current_dir(tree);
-        git.args(lfs.settings.iter().flat_map(|setting| ["-c", setting]));
-        let read = self.remote.run(git.args([
-            "read-tree",
-            "-u",
-            "--reset",
-            "--no-recurse-submodules",
-            "--no-sparse-checkout",
-            commit,
-        ]));
+        Ok(move || {
+            let mut git = self.remote.git(self.folder);
+            git.env("GIT_WORK_TREE", tree).env("GIT_INDEX_FILE", &index).current_dir(tree);
+            git
+        })
+    }
+
+    fn check_out(&self, id: &str, tree: &Path) -> Result<Commit, Failure> {
+        let commit = &fetch::commit(self, id)?;
+        let (lfs, refusal) = (lfs::prepare(self, commit)?, self.scratch.join("refusal"));
+        _ = fs::remove_file(&refusal);
+        let mut git = self.begin_tree(tree)?();
+        git.env(REFUSAL_VARIABLE, &refusal).args(lfs.settings.iter().flat_map(|setting| ["-c", setting]));
+        git.args(["read-tree", "-u", "--reset", "--no-recurse-submodules", "--no-sparse-checkout", commit]);
+        let read = self.remote.run_traced(&mut git, self.scratch, Setback::Broken);
         if read.is_err() && refusal.exists() {
             return self.remote.refuse("its LFS server refuses the `token`");
         }
         read?;
         if lfs.withheld.is_some_and(|file| !file.exists()) {
-            return self.remote.refuse("its LFS server wasn't asked for a file of the mirror");
+            return Err(self.remote.refusal("its LFS server wasn't asked for a file of the mirror").into());
         }
         let seconds = self.git(&["log", "-1", "--no-show-signature", "--format=%ct", commit, "--"])?;
         let time = seconds.trim().parse().unwrap_or(0_i64).saturating_mul(1_000_000_000);
@@ -144,7 +162,7 @@ impl Mirror<'_> {
     }
 
     /// As in a clone, one that `.gitmodules` leaves out or marks `update = none` stays empty.
-    fn submodules(&self, commit: &str) -> Result<Vec<Submodule>> {
+    fn submodules(&self, commit: &str) -> Result<Vec<Submodule>, Failure> {
         if self.git(&["ls-tree", commit, ".gitmodules"])?.is_empty() {
             return Ok(Vec::new());
         }

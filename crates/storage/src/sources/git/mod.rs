@@ -6,6 +6,7 @@ mod fetch;
 mod lfs;
 mod mirror;
 mod remote;
+mod trace;
 
 use super::READ_BYTES_MAX;
 use super::file::identity_in;

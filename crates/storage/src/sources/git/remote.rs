@@ -2,24 +2,25 @@
 //!
 //! Addresses and revisions come from programs and from repositories. They only ever follow a `--`, and name no helper.
 
+use super::trace::Trace;
 use crate::confinement;
-use crate::error::{Result, fail};
+use crate::error::{Context, Result, fail};
 use crate::root::Root;
-use backon::{BlockingRetryable, ExponentialBuilder};
 use offshoot_graph::Value;
 use offshoot_treatment::Fault;
+use offshoot_web::patience::{LONG_SILENCE_MAX, Patience, Setback};
 use reqwest::Url;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::process::{Command, Output, Stdio};
-use std::time::Duration;
+use std::process::{Command, Stdio};
+use std::time::Instant;
 
 const SCHEMES: [&str; 5] = ["https", "http", "ssh", "git", "file"];
 /// Of the variables that start with `GIT_`, those that say how to reach a server, and not which repository to use.
 const KEPT_VARIABLES: [&str; 6] = ["GIT_ASKPASS", "GIT_CONFIG_", "GIT_EXEC_PATH", "GIT_PROXY_", "GIT_SSH", "GIT_SSL_"];
 const ISOLATED_VARIABLES: [&str; 6] =
     ["PATH", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_FILE", "GIT_SSL_CAINFO"];
-const SETTINGS: [&str; 10] = [
+const SETTINGS: [&str; 9] = [
     "core.attributesFile=/dev/null",
     "core.autocrlf=false",
     "core.eol=lf",
@@ -28,7 +29,6 @@ const SETTINGS: [&str; 10] = [
     "gc.autoDetach=false",
     "maintenance.autoDetach=false",
     "http.lowSpeedLimit=1",
-    "http.lowSpeedTime=120",
     "i18n.logOutputEncoding=UTF-8",
 ];
 /// It names a file that is made once a server has refused the login. `git-lfs` would otherwise offer that again for ever.
@@ -40,8 +40,6 @@ const LOGIN_HELPER: &str = concat!(
 );
 /// The large hosts take a token with any name.
 const TOKEN_USER: &str = "x-access-token";
-const SILENCE_MAX: Duration = Duration::from_secs(120);
-const RETRIES: usize = 2;
 const ERROR_LINES_MAX: usize = 6;
 
 #[derive(Clone)]
@@ -88,9 +86,35 @@ pub fn is_commit_id(text: &str) -> bool {
     matches!(text.len(), 40 | 64) && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
-/// The pauses let a busy server recover.
-pub fn with_retries<T>(ask: impl FnMut() -> Result<T>) -> Result<T> {
-    ask.retry(ExponentialBuilder::new().with_max_times(RETRIES)).sleep(std::thread::sleep).call()
+/// Why one try has failed.
+pub struct Failure {
+    pub fault: Fault,
+    pub setback: Setback,
+    /// Of a fetch: another way of asking may go better.
+    pub is_declined: bool,
+}
+
+impl Failure {
+    pub fn new(fault: Fault, setback: Setback) -> Self {
+        Self { fault, setback, is_declined: false }
+    }
+}
+
+impl From<Fault> for Failure {
+    /// No server is known to be at fault, so a mirror may be damaged.
+    fn from(fault: Fault) -> Self {
+        Self::new(fault, Setback::Broken)
+    }
+}
+
+pub fn with_retries<T>(mut once: impl FnMut() -> Result<T, Failure>) -> Result<T> {
+    let mut patience = Patience::default();
+    loop {
+        match once() {
+            Err(failure) if patience.wait_out_blocking(failure.setback) => {}
+            last => return last.map_err(|failure| failure.fault),
+        }
+    }
 }
 
 impl Remote {
@@ -107,7 +131,7 @@ impl Remote {
     }
 
     /// No refusal shows the address, which may hold a password.
-    fn at(address: &str) -> Result<Self> {
+    pub(super) fn at(address: &str) -> Result<Self> {
         let is_url = !is_path(address) && address.contains("://");
         let url = Url::parse(address).ok().filter(|url| is_url && SCHEMES.contains(&url.scheme()));
         let names_helper = !is_path(address) && address.split_once(':').is_some_and(|(_, rest)| rest.starts_with(':'));
@@ -167,7 +191,7 @@ impl Remote {
         let names = ["", "refs/", "refs/tags/", "refs/heads/"].map(|start| format!("{start}{revision}"));
         let names = names.map(|name| [format!("{name}^{{}}"), name]).concat();
         let is_name = !revision.contains(|it: char| it.is_control() || " ~^:?*[\\".contains(it));
-        let list = || self.run(self.git(scratch).args(["ls-remote", "--", &self.url]).args(&names));
+        let list = || self.ask(self.git(scratch).args(["ls-remote", "--", &self.url]).args(&names), scratch);
         let listed = if is_name { with_retries(list)? } else { Vec::new() };
         let listed = String::from_utf8_lossy(&listed);
         let refs = || listed.lines().filter_map(|line| line.split_once('\t')).filter(|(id, _)| is_commit_id(id));
@@ -208,6 +232,7 @@ impl Remote {
             .stdout(Stdio::piped())
             .stderr(Stdio::piped());
         let mut settings = Vec::from(SETTINGS.map(String::from));
+        settings.push(format!("http.lowSpeedTime={}", LONG_SILENCE_MAX.as_secs()));
         settings.extend(cfg!(unix).then(|| "core.symlinks=true".into()));
         if is_isolated {
             git.env("HOME", folder).envs([("GIT_CONFIG_NOSYSTEM", "1"), ("GIT_CONFIG_GLOBAL", "/dev/null")]);
@@ -222,36 +247,57 @@ impl Remote {
         git
     }
 
-    /// Gives what it prints.
+    /// For a command that needs no server. Gives what it prints.
     pub fn run(&self, git: &mut Command) -> Result<Vec<u8>> {
-        self.printed_in(self.output_of(git)?)
+        self.run_or(git, || (Setback::Broken, false)).map_err(|failure| failure.fault)
     }
 
-    pub fn output_of(&self, git: &mut Command) -> Result<Output> {
-        match offshoot_os::supervise::run_tethered(git, SILENCE_MAX) {
-            Err(error) if error.kind() == ErrorKind::TimedOut => {
-                self.refuse(&format!("nothing has come for {SILENCE_MAX:?}"))
+    /// The same for one that needs the repository's server.
+    pub fn ask(&self, git: &mut Command, scratch: &Path) -> Result<Vec<u8>, Failure> {
+        self.run_traced(git, scratch, if self.is_local() { Setback::Broken } else { Setback::Doubt })
+    }
+
+    /// `unheard` is what a failure means if no server has said anything.
+    pub fn run_traced(&self, git: &mut Command, scratch: &Path, unheard: Setback) -> Result<Vec<u8>, Failure> {
+        let (trace, began) = (Trace::of(git, scratch).cant("write in", scratch)?, Instant::now());
+        self.run_or(git, || {
+            let heard = trace.heard();
+            // Git has a limit of its own on a silent web server, which leaves no trace.
+            match heard.setback(unheard) {
+                Setback::Outage(_) if began.elapsed() >= LONG_SILENCE_MAX => (Setback::Silence, false),
+                setback => (setback, heard.is_declined()),
             }
-            output => output.map_err(|error| Fault::Trouble(format!("`read_git` can't start `git`: {error}"))),
-        }
+        })
     }
 
-    /// It fails if `git` did.
-    pub fn printed_in(&self, output: Output) -> Result<Vec<u8>> {
+    fn run_or(&self, git: &mut Command, judge: impl FnOnce() -> (Setback, bool)) -> Result<Vec<u8>, Failure> {
+        let output =
+            offshoot_os::supervise::run_tethered(git, LONG_SILENCE_MAX).map_err(|error| match error.kind() {
+                ErrorKind::TimedOut => {
+                    Failure::new(self.refusal(&format!("nothing has come for {LONG_SILENCE_MAX:?}")), Setback::Silence)
+                }
+                _ => Fault::Trouble(format!("`read_git` can't start `git`: {error}")).into(),
+            })?;
         if output.status.success() {
             return Ok(output.stdout);
         }
-        let said = String::from_utf8_lossy(&output.stderr);
+        let (said, (setback, is_declined)) = (String::from_utf8_lossy(&output.stderr), judge());
         let lines = said.lines().map(str::trim).filter(|line| !line.is_empty()).take(ERROR_LINES_MAX);
-        self.refuse(&format!("{} (git's {})", Vec::from_iter(lines).join("; "), output.status))
+        let fault = self.refusal(&format!("{} (git's {})", Vec::from_iter(lines).join("; "), output.status));
+        Err(Failure { fault, setback, is_declined })
+    }
+
+    /// No other try would go better.
+    pub fn refuse<T>(&self, why: &str) -> Result<T, Failure> {
+        Err(Failure::new(self.refusal(why), Setback::Lasting))
     }
 
     /// `why` may quote a server, or a signed URL.
-    pub fn refuse<T>(&self, why: &str) -> Result<T> {
+    pub fn refusal(&self, why: &str) -> Fault {
         let secrets = self.login.iter().flat_map(|login| [&login.password, &login.user]).filter(|it| !it.is_empty());
         let why = secrets.fold(why.to_owned(), |why, secret| why.replace(secret, "***"));
         let words = why.split(' ').map(|it| it.split_once('?').filter(|_| it.contains("://")).map_or(it, |it| it.0));
-        fail(format!("can't read the repository `{}`: {}", self.url, Vec::from_iter(words).join(" ")))
+        Fault::Failed(format!("can't read the repository `{}`: {}", self.url, Vec::from_iter(words).join(" ")))
     }
 }
 
