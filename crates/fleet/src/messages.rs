@@ -2,6 +2,7 @@
 
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Unique within a run. The broker counts up from the root's.
 pub type EngineId = u64;
@@ -72,6 +73,8 @@ pub enum Order {
     Release { engine: EngineId, unused: bool, silent: bool },
     /// It has reached the root, so its machine works.
     Arrived { engine: EngineId },
+    /// It has gone silent or been lost, so the run's next engines had better be on other machines.
+    Shun { engine: EngineId },
     /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.
     Unmet { engines: Vec<(Needs, u32)> },
     /// Only a run whose engines offer tokens gives these.
@@ -100,6 +103,8 @@ pub enum Notice {
         engine: EngineId,
         reason: String,
         among: Needs,
+        /// Those of the run's own that hold what it lacks, if not all `among` these do. It is said again when they change.
+        holders: Option<BTreeSet<EngineId>>,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused {

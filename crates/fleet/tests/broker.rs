@@ -37,7 +37,10 @@ impl Story {
 
     fn queue(&mut self, want: Want) {
         let engine = self.want(want);
-        assert_eq!(self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default() }), []);
+        assert_eq!(
+            self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders: None }),
+            []
+        );
     }
 
     fn notice(&mut self, notice: Notice) -> Vec<Decision> {
@@ -281,4 +284,74 @@ fn engines_are_asked_for_once_for_the_items_that_follow_in_a_graph() {
         story.decisions().iter().filter(|it| matches!(it, Decision::Order(Order::Start { .. }))).count()
     };
     assert_eq!([starts(1, 5), starts(2, 4), starts(3, 3)], [6, 0, 0]);
+}
+
+impl Story {
+    /// Hosts have no room for it, and these engines of the run hold some of what it lacks.
+    fn queue_behind(&mut self, want: Want, holders: &[u64]) {
+        let (engine, holders) = (self.want(want), Some(holders.iter().copied().collect()));
+        assert_eq!(self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders }), []);
+    }
+}
+
+fn with_cores(cpus: u64, want: Want) -> Want {
+    Want { needs: Needs { cpus: Some(cpus), ..Needs::default() }, path: vec![want.id], ..want }
+}
+
+#[test]
+fn only_an_engine_that_holds_what_is_lacking_and_will_end_excuses_a_wait() {
+    for (is_holder, is_live) in [(true, false), (false, false), (true, true)] {
+        let mut story = Story::new();
+        let engine = story.place(step(1));
+        if is_live {
+            story.broker.pin(engine);
+            story.broker.note_endless(engine);
+        }
+        story.queue_behind(with_cores(8, step(2)), &Vec::from_iter(is_holder.then_some(engine)));
+        let mut ending = story.work(engine);
+        ending.retain(|decision| matches!(decision, Decision::NoEngine { want: 2, .. }));
+        let expected = if is_holder && !is_live { (0, 10_000) } else { (1, Policy::default().deadline.as_secs()) };
+        assert_eq!((ending.len(), story.now.as_secs()), expected);
+    }
+}
+
+#[test]
+fn an_item_behind_a_live_one_has_the_deadline() {
+    let mut story = Story::new();
+    let engine = story.place(item(1, ROOT, 0));
+    story.broker.pin(engine);
+    story.broker.note_endless(engine);
+    story.queue(item(2, ROOT, 1));
+    assert!(matches!(story.work(engine)[..], [Decision::NoEngine { want: 2, .. }, ..]));
+    assert_eq!(story.now.as_secs(), Policy::default().deadline.as_secs());
+}
+
+#[test]
+fn a_small_step_passes_a_large_one_until_it_has_had_to_give_way() {
+    let mut story = Story::new();
+    story.broker.want(story.now, with_cores(8, step(1)));
+    let [Decision::Order(Order::Start { engine: large, .. })] = story.decisions()[..] else {
+        panic!("expected a start")
+    };
+    let held_by = |holders: &[u64]| {
+        let holders = Some(holders.iter().copied().collect());
+        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders }
+    };
+    story.notice(held_by(&[]));
+    let engine = story.place(with_cores(1, step(2)));
+    story.notice(held_by(&[engine]));
+    assert_eq!(story.wait(60), [Decision::KeepInputs { engine }, Decision::Evict { engine }]);
+    story.broker.lost(story.now, &[engine]);
+    story.broker.want(story.now, Want { id: 3, ..with_cores(1, step(2)) });
+    assert_eq!(story.decisions(), [Decision::Order(Order::Release { engine, unused: false, silent: false })]);
+}
+
+#[test]
+fn a_machine_is_shunned_before_the_replacement_of_its_engine_is_asked_for() {
+    let mut story = Story::new();
+    let (silent, lost) = (story.place(step(1)), story.place(step(2)));
+    story.broker.want(story.now, Want { replaces: Some(silent), ..step(3) });
+    assert_eq!(story.decisions()[0], Decision::Order(Order::Shun { engine: silent }));
+    story.broker.lost(story.now, &[lost]);
+    assert_eq!(story.decisions()[0], Decision::Order(Order::Shun { engine: lost }));
 }

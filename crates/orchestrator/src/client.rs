@@ -1,7 +1,7 @@
 //! A run's connection to its orchestrator.
 
 use crate::dialer::Dialer;
-use crate::protocol::{HeldEngine, Hello, ImageUse, PROTOCOL, Reply, Request, Session, VERSION};
+use crate::protocol::{HeldEngine, Hello, ImageUse, PROTOCOL, Reply, Request, Session, VERSION, Welcome};
 use crate::tls::RUNS_NAME;
 use crate::transport::{self, PING_PERIOD, Reader, SILENCE_MAX, STEP_TIME_MAX, Writer, within};
 use offshoot_fleet::{DORMANCY_MAX, DormancyOrder, EngineId, Notice, Order, RunnerId};
@@ -97,8 +97,7 @@ impl Client {
             on_notice,
             engines: BTreeMap::new(),
             welcomed: false,
-            wants_news: false,
-            has_dormancy: false,
+            welcome: Welcome::default(),
             spared: BTreeMap::new(),
             calls: BTreeMap::new(),
         };
@@ -156,9 +155,8 @@ struct Task {
     spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>)>,
     /// The wakes that have had no answer.
     calls: BTreeMap<EngineId, RunnerId>,
-    has_dormancy: bool,
     welcomed: bool,
-    wants_news: bool,
+    welcome: Welcome,
     images: watch::Sender<Result<ImageUse, (String, bool)>>,
     heard_closing: Arc<Notify>,
 }
@@ -194,13 +192,12 @@ impl Task {
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
         let spared = |(&engine, &(_, machine))| HeldEngine { engine, needs: Default::default(), machine, spared: true };
-        let engines = self.spared.iter().filter(|_| self.has_dormancy).map(spared);
+        let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
-        let images;
-        (self.wants_news, images, self.has_dormancy) = reader.welcome().await?;
-        _ = self.images.send(Ok(images));
+        self.welcome = reader.welcome().await?;
+        _ = self.images.send(Ok(self.welcome.images));
         self.welcomed = true;
         Ok((reader, writer))
     }
@@ -220,7 +217,7 @@ impl Task {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
                 Some(Order::Release { .. } | Order::Dormancy(_)) => _ = self.request(order),
-                Some(Order::Arrived { .. } | Order::Unmet { .. }) => {}
+                Some(Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. }) => {}
                 None => return false,
             }
         }
@@ -244,14 +241,15 @@ impl Task {
         let wake = |(engine, runner)| Some(Order::Dormancy(DormancyOrder::Wake { engine, runner }));
         orders.splice(..0, std::mem::take(&mut self.calls).into_iter().map(wake));
         loop {
-            orders
-                .retain(|order| self.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. })));
+            orders.retain(|order| {
+                self.welcome.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. }))
+            });
             if !orders.is_empty() {
                 // The answer to `Close` may be long in coming, so a ping goes first.
                 let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
                 let requests: Vec<_> =
                     ping.into_iter().chain(orders.drain(..).filter_map(|order| self.request(order))).collect();
-                for (engine, _) in self.calls.extract_if(.., |_, _| !self.has_dormancy) {
+                for (engine, _) in self.calls.extract_if(.., |_, _| !self.welcome.dormancy) {
                     let reason = "the orchestrator keeps no dormant engines".to_owned();
                     (self.on_notice)(Notice::Refused { engine, reason, permanent: false });
                 }
@@ -309,14 +307,15 @@ impl Task {
             Some(Order::Release { engine, unused, silent }) => {
                 self.engines.remove(&engine);
                 self.calls.remove(&engine);
-                match self.has_dormancy && self.spared.contains_key(&engine) {
+                match self.welcome.dormancy && self.spared.contains_key(&engine) {
                     true => Request::Spare { engine },
                     false => Request::Release { engine, unused, silent },
                 }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
+            Some(Order::Shun { engine }) => self.welcome.shuns.then_some(Request::Shun { engine })?,
             Some(Order::Unmet { engines }) => Request::Unmet { engines },
-            Some(Order::Dormancy(order)) => self.follow(order).filter(|_| self.has_dormancy)?,
+            Some(Order::Dormancy(order)) => self.follow(order).filter(|_| self.welcome.dormancy)?,
             None => Request::Close,
         })
     }

@@ -4,6 +4,7 @@ use crate::backend::Key;
 use offshoot_fleet::{EngineId, Priority, RunnerId};
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -126,6 +127,10 @@ pub enum Request {
     Unmet {
         engines: Vec<(Needs, u32)>,
     },
+    /// As [`offshoot_fleet::Order::Shun`]. It is sent only if the welcome has `shuns`.
+    Shun {
+        engine: EngineId,
+    },
     /// Releases the engine, but lets its process lie dormant. This and the next two are sent only if the welcome has
     /// `dormancy`.
     Spare {
@@ -161,18 +166,21 @@ pub enum ImageUse {
     Opaque,
 }
 
+/// What an orchestrator does beyond the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Welcome {
+    pub wants_news: bool,
+    pub images: ImageUse,
+    pub dormancy: bool,
+    pub shuns: bool,
+}
+
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Reply {
-    Welcome {
-        #[serde(default)]
-        wants_news: bool,
-        #[serde(default)]
-        images: ImageUse,
-        #[serde(default)]
-        dormancy: bool,
-    },
+    Welcome(Welcome),
     Denied {
         reason: String,
     },
@@ -184,6 +192,8 @@ pub enum Reply {
         reason: String,
         #[serde(default)]
         among: Needs,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        holders: Option<BTreeSet<EngineId>>,
     },
     Refused {
         engine: EngineId,
@@ -221,18 +231,18 @@ pub enum Reply {
 impl Reply {
     /// For all but a run.
     pub(crate) const PLAIN_WELCOME: Self =
-        Self::Welcome { wants_news: false, images: ImageUse::Opaque, dormancy: false };
+        Self::Welcome(Welcome { wants_news: false, images: ImageUse::Opaque, dormancy: false, shuns: false });
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
         use offshoot_fleet::Notice;
         Some(match self {
             Self::Accepted { engine } => Notice::Accepted { engine },
-            Self::Queued { engine, reason, among } => Notice::Queued { engine, reason, among },
+            Self::Queued { engine, reason, among, holders } => Notice::Queued { engine, reason, among, holders },
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason } => Notice::Exited { engine, reason },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
-            Self::Welcome { .. }
+            Self::Welcome(_)
             | Self::Machine { .. }
             | Self::Woken { .. }
             | Self::Denied { .. }

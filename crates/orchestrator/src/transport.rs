@@ -37,9 +37,9 @@ pub(crate) fn split(stream: impl Stream + 'static) -> (Reader, Writer) {
 
 impl Reader {
     /// Reads the answer to a greeting, and gives the fields of [`Reply::Welcome`]. A denial is `PermissionDenied`.
-    pub async fn welcome(&mut self) -> io::Result<(bool, crate::ImageUse, bool)> {
+    pub async fn welcome(&mut self) -> io::Result<crate::protocol::Welcome> {
         match self.receive().await? {
-            Reply::Welcome { wants_news, images, dormancy } => Ok((wants_news, images, dormancy)),
+            Reply::Welcome(welcome) => Ok(welcome),
             Reply::Denied { reason } => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
             _ => Err(io::Error::other("its first message is neither `welcome` nor `denied`")),
         }

@@ -186,6 +186,13 @@ impl Coordinator {
         self.once.running.insert(path.clone(), engine);
         self.end_stopping(&path);
         self.broker.pin(engine);
+        if self.is_live(&path) {
+            self.broker.note_endless(engine);
+        }
+    }
+
+    fn is_live(&self, path: &Path) -> bool {
+        self.territory_of(path).step(path).is_ok_and(|(_, step)| step.contents.has(Contents::LIVE))
     }
 
     pub(super) fn recall_claims(&mut self) {

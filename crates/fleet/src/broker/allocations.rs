@@ -44,6 +44,8 @@ pub(super) struct Allocation {
     pub engine: Option<EngineId>,
     /// How many `once` commands run at or below it.
     pins: usize,
+    /// A `live` command has run at or below it, so nothing says that it will end.
+    pub is_endless: bool,
     /// It was the earliest that waited when nothing moved, so it is essential wherever it stands.
     is_promoted: bool,
     pub activity: Activity,
@@ -142,6 +144,7 @@ impl Allocations {
             since: now,
             engine: None,
             pins: 0,
+            is_endless: false,
             is_promoted: false,
             activity,
         };
@@ -211,6 +214,12 @@ impl Allocations {
         }
     }
 
+    pub fn note_endless(&mut self, engine: EngineId) {
+        for id in Vec::from_iter(self.lineage(engine)) {
+            self.edit(id, |allocation| allocation.is_endless = true);
+        }
+    }
+
     pub fn unpin(&mut self, now: Duration, engine: EngineId) {
         let Some((count, lineage)) = self.pins.remove(&engine) else { return };
         self.pins.extend((count > 1).then(|| (engine, (count - 1, lineage.clone()))));
@@ -250,7 +259,7 @@ impl Allocations {
         }
     }
 
-    /// Says whether that may lead to the engine's end. A `live` command that only fills the spool may never have one.
+    /// Says whether that may lead to the engine's end. A pinned one that only fills the spool may never have one.
     pub fn note_progress(&mut self, now: Duration, engine: EngineId) -> bool {
         let Some(allocation) = self.by_engine.get(&engine).and_then(|id| self.all.get_mut(id)) else { return false };
         allocation.activity.has_worked = true;
@@ -258,7 +267,7 @@ impl Allocations {
         if counts {
             allocation.activity.since = now;
         }
-        counts
+        counts && !allocation.is_endless
     }
 
     pub fn note_unloaded(&mut self, now: Duration, id: AllocationId) {

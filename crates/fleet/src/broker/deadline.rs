@@ -1,8 +1,10 @@
 //! When a wait for an engine has gone on too long, and what to tell the user.
+//!
+//! Every wait has the deadline. Only an engine of the run that holds what is lacking, and is on its way to its end, excuses it.
 
 use super::Broker;
 use super::allocations::AllocationId;
-use super::stock::Stage;
+use super::stock::{Kind, Shortage, Stage};
 use crate::{Decision, EngineId, Want, is_among};
 use offshoot_graph::Needs;
 use std::time::Duration;
@@ -19,7 +21,7 @@ impl Broker {
     pub(super) fn excuse_waits_for(&mut self, engine: EngineId) {
         let Some(record) = self.stock.get(engine) else { return };
         let rival =
-            |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| is_among(&record.needs, &shortage.among));
+            |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| shortage.is_held_by(engine, &record.needs));
         for needs in self.allocations.queued_kinds().filter(rival).collect::<Vec<_>>() {
             self.stock.kind(needs).excused_at = self.now;
         }
@@ -70,7 +72,7 @@ impl Broker {
     /// Under a short deadline, it isn't known by then whether the run's own engines will free a place.
     fn verdict_on_rivals(&self, id: AllocationId) -> Option<Duration> {
         let want = &self.allocations[id];
-        let rivals = self.rivals(want, &self.shortage(&want.want.needs)?.among);
+        let rivals = self.rivals(want, self.shortage(&want.want.needs)?).filter(|(.., rival)| !rival.is_endless);
         rivals.map(|(.., rival)| self.quiet_at(rival) + VERDICT_TIME).max()
     }
 
@@ -86,19 +88,31 @@ impl Broker {
         let due = |from: Duration| {
             move |&(since, id): &(Duration, AllocationId)| (since.max(from).saturating_add(self.policy.deadline), id)
         };
-        // Later items wait their turn for as long as the earlier ones are served, or wait for capacity themselves.
-        let later = queue.required.first().filter(|_| !kind.is_short()).map(due(kind.served_at));
+        let later = queue.required.first().filter(|_| !self.is_turn_coming(needs)).map(due(kind.served_at));
         queue.essential.first().map(due(kind.excused_at)).into_iter().chain(later).min()
+    }
+
+    /// Later items wait their turn for a place, since the earlier ones have a deadline. But those may have their engines,
+    /// and keep them for ever.
+    pub(super) fn is_turn_coming(&self, needs: &Needs) -> bool {
+        let is_held_for_good = |shortage: &Shortage| {
+            let holders =
+                self.allocations.working().filter(|(engine, _, it)| shortage.is_held_by(*engine, &it.want.needs));
+            let mut holders = holders.peekable();
+            holders.peek().is_some() && holders.all(|(.., holder)| holder.is_endless)
+        };
+        self.stock.kinds.get(needs).is_some_and(Kind::is_short) && !self.shortage(needs).is_some_and(is_held_for_good)
     }
 
     /// Whether a place that it could use is held by an earlier item, which will finish without it.
     fn waits_for_earlier_item(&self, id: AllocationId) -> bool {
         let allocation = &self.allocations[id];
         self.shortage(&allocation.want.needs).is_some_and(|shortage| {
-            self.allocations.working().any(|(.., holder)| {
+            self.allocations.working().any(|(engine, _, holder)| {
                 allocation.is_after(holder)
+                    && !holder.is_endless
                     && !self.allocations.is_above(holder, allocation)
-                    && is_among(&holder.want.needs, &shortage.among)
+                    && shortage.is_held_by(engine, &holder.want.needs)
             })
         })
     }

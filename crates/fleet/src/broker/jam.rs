@@ -6,9 +6,8 @@
 
 use super::Broker;
 use super::allocations::{Allocation, AllocationId, Criticality};
-use super::stock::Stage;
-use crate::{Decision, EngineId, is_among};
-use offshoot_graph::Needs;
+use super::stock::{Shortage, Stage};
+use crate::{Decision, EngineId};
 use std::time::Duration;
 
 impl Broker {
@@ -16,10 +15,10 @@ impl Broker {
     pub(super) fn rivals<'a>(
         &'a self,
         want: &'a Allocation,
-        among: &'a Needs,
+        shortage: &'a Shortage,
     ) -> impl Iterator<Item = (EngineId, AllocationId, &'a Allocation)> {
         self.allocations.working().filter(move |(engine, _, allocation)| {
-            is_among(&allocation.want.needs, among)
+            shortage.is_held_by(*engine, &allocation.want.needs)
                 && self.is_working(*engine)
                 && !self.allocations.is_above(allocation, want)
         })
@@ -36,9 +35,9 @@ impl Broker {
 
     /// Frees places for an essential want, and says whether any engine was evicted. One place isn't always enough, so
     /// twice as many engines go each time.
-    pub(super) fn break_jam(&mut self, id: AllocationId, among: &Needs) -> bool {
+    pub(super) fn break_jam(&mut self, id: AllocationId, shortage: &Shortage) -> bool {
         let want = &self.allocations[id];
-        let rivals: Vec<_> = self.rivals(want, among).collect();
+        let rivals: Vec<_> = self.rivals(want, shortage).collect();
         let is_quiet = |allocation: &Allocation| self.quiet_at(allocation) <= self.now;
         let all_stuck = rivals.iter().all(|&(engine, ..)| self.allocations.is_stuck(engine));
         let mut victims: Vec<_> = rivals
@@ -78,7 +77,7 @@ impl Broker {
         else {
             return;
         };
-        let rivals = || self.rivals(want, &shortage.among).map(|(.., allocation)| allocation);
+        let rivals = || self.rivals(want, shortage).map(|(.., allocation)| allocation);
         let is_quiet = self.allocations.working().all(|(.., allocation)| self.quiet_at(allocation) <= self.now);
         if is_quiet && rivals().any(|allocation| !allocation.is_pinned() && allocation.want.path > want.want.path) {
             self.allocations.promote(self.now, id);

@@ -27,7 +27,7 @@ use scarcity::Scarcity;
 use schedule::Schedule;
 use std::cmp::Reverse;
 use std::time::Duration;
-use stock::{Stage, Stock};
+use stock::{Shortage, Stage, Stock};
 
 /// The most engines that are asked for ahead on one want's word.
 const FOLLOWERS_MAX: usize = 2048;
@@ -84,6 +84,7 @@ impl Broker {
     /// Replaces any waiting want with the same id.
     pub fn want(&mut self, now: Duration, want: Want) {
         self.unwant(now, want.id);
+        want.replaces.into_iter().for_each(|engine| self.stock.shun(engine));
         // First, or it would count as one of the engines that are foreseen below it.
         let replaces = want.replaces.filter(|_| self.starts_max().is_none());
         self.take_want(want);
@@ -189,6 +190,11 @@ impl Broker {
         self.allocations.pin(self.now, engine);
     }
 
+    /// The engine is about to start a `live` command. That may never end, so its work excuses no wait for its place.
+    pub fn note_endless(&mut self, engine: EngineId) {
+        self.allocations.note_endless(engine);
+    }
+
     /// The outputs of one of its `once` commands are stored, so another attempt would only replay them.
     pub fn unpin(&mut self, engine: EngineId) {
         self.stale = true;
@@ -223,6 +229,7 @@ impl Broker {
     pub fn lost(&mut self, now: Duration, engines: &[EngineId]) {
         self.tick(now);
         let evicted = engines.first().is_some_and(|first| self.scarcity.evicted.contains(first));
+        engines.first().filter(|_| !evicted).into_iter().for_each(|&first| self.stock.shun(first));
         for &engine in engines.iter().rev() {
             let ended = self.retire(engine);
             // The same subtree will be wanted again, and asking for all of it now costs one wait, not one a level.
@@ -244,7 +251,9 @@ impl Broker {
                 self.on_runner_gone(engine);
             }
             Notice::Accepted { engine } => self.accepted(engine),
-            Notice::Queued { engine, reason, among } => self.queued(engine, reason, among),
+            Notice::Queued { engine, reason, among, holders } => {
+                self.queued(engine, Shortage { reason, among, holders })
+            }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
             Notice::Exited { engine, reason } => match self.stock.get(engine).map(|record| record.stage) {
                 Some(Stage::Idle | Stage::Working) => {

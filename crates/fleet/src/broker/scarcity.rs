@@ -2,6 +2,7 @@
 //!
 //! Of the kinds that compete for the same places, only the most urgently wanted keeps requests in the queue. So a
 //! place that the run frees goes to the want that it was freed for, and what was given back can't take it again.
+//! But where places differ in size, a small step may fit beside the wait of a large one, which may even be waiting for it.
 
 use super::Broker;
 use super::allocations::{Allocation, AllocationId, Criticality, Queue, Urgency};
@@ -36,6 +37,8 @@ const BRIEF_ITEMS_MAX: u32 = 10;
 pub(super) struct Scarcity {
     /// Until the caller reports them lost.
     pub evicted: BTreeSet<EngineId>,
+    /// The essential subgraphs that have been evicted since no kind was short.
+    gave_way: BTreeSet<String>,
     /// Until when the engines among each key are scarce.
     crowded: BTreeMap<Needs, Duration>,
     /// Every key that has ever been there.
@@ -49,16 +52,16 @@ pub(super) struct Scarcity {
 }
 
 impl Broker {
-    pub(super) fn queued(&mut self, engine: EngineId, reason: String, among: Needs) {
+    pub(super) fn queued(&mut self, engine: EngineId, shortage: Shortage) {
         // It is said again when another limit comes to stand in its way.
         let Some(record) = self.stock.get(engine).filter(|it| matches!(it.stage, Stage::Asked | Stage::Queued)) else {
             return;
         };
         let is_new = record.stage == Stage::Asked;
-        self.scarcity.limits_met.insert(among.clone());
-        self.scarcity.crowded.insert(among.clone(), self.now + CROWDED_TIME);
+        self.scarcity.limits_met.insert(shortage.among.clone());
+        self.scarcity.crowded.insert(shortage.among.clone(), self.now + CROWDED_TIME);
         let kind = self.stock.kind(&record.needs.clone());
-        if kind.shortage.replace(Shortage { reason, among }).is_none() {
+        if kind.shortage.replace(shortage).is_none() {
             kind.relief_at = self.now + SETTLE_TIME;
         }
         if is_new {
@@ -85,7 +88,9 @@ impl Broker {
         }
         if !gave && up_to > Priority::Ahead {
             let all = up_to == Priority::Essential;
-            let victim = self.victim(&among, |allocation, _| all || allocation.criticality > Criticality::Essential);
+            let victim = self.victim(|_, allocation, _| {
+                is_among(&allocation.want.needs, &among) && (all || allocation.criticality > Criticality::Essential)
+            });
             if !self.give_back_unused(&among, |queue| if all { 0 } else { queue.essential.len() }) {
                 victim.into_iter().for_each(|engine| self.evict(engine));
             }
@@ -149,26 +154,46 @@ impl Broker {
             None => {}
         }
         if !self.stock.kinds.values().any(|kind| kind.is_short()) {
+            self.scarcity.gave_way.clear();
             return;
         }
         let mut kinds: Vec<_> =
             self.stock.kinds.keys().map(|needs| (self.first_unserved(needs).ok_or(()), needs.clone())).collect();
         kinds.sort();
-        let mut ahead: Vec<(Needs, Needs)> = Vec::new();
+        let mut ahead: Vec<(Needs, AllocationId)> = Vec::new();
         for (unserved, needs) in kinds {
             let waiting = self.allocations.queue(&needs).order.len();
+            let id = unserved.ok().map(|urgency| urgency.allocation);
+            let is_in_front = |(first, large): &&(Needs, AllocationId)| {
+                self.stock.kinds[first].shortage.as_ref().is_some_and(|shortage| {
+                    let may_pass = shortage.holders.is_some() && id.is_some_and(|id| self.may_pass(id, *large));
+                    is_among(&needs, &shortage.among) && !may_pass
+                })
+            };
+            let behind = ahead.iter().find(is_in_front).map(|(first, _)| first.clone());
+            let is_turn_coming = self.is_turn_coming(&needs);
             let kind = self.stock.kind(&needs);
-            if kind.is_short() {
+            if is_turn_coming {
                 kind.served_at = self.now;
+            }
+            if kind.is_short() {
                 // What has a place is kept, but only real wants queue for one.
                 kind.limit_foresight(kind.unused().saturating_sub(waiting));
             }
-            kind.behind = ahead.iter().find(|(_, among)| is_among(&needs, among)).map(|(first, _)| first.clone());
-            if unserved.is_err() || kind.behind.is_some() {
+            kind.behind = behind;
+            if id.is_none() || kind.behind.is_some() {
                 kind.shortage = None;
             }
-            ahead.extend(kind.shortage.as_ref().map(|shortage| (needs, shortage.among.clone())));
+            ahead.extend(id.filter(|_| kind.shortage.is_some()).map(|id| (needs, id)));
         }
+    }
+
+    /// The steps of the large one's own item, and of those around it, are few. Each passes it at most once.
+    fn may_pass(&self, small: AllocationId, large: AllocationId) -> bool {
+        let (small, large) = (&self.allocations[small], &self.allocations[large]);
+        small.criticality == Criticality::Essential
+            && large.want.items.starts_with(&small.want.items)
+            && !self.scarcity.gave_way.contains(&small.want.subgraph)
     }
 
     pub(super) fn relieve_shortages(&mut self) {
@@ -191,10 +216,9 @@ impl Broker {
     /// Gives back what is least missed, and says how long to wait for the effect.
     fn relieve(&mut self, needs: &Needs, urgency: &Urgency) -> Duration {
         let kind = &self.stock.kinds[needs];
-        let among =
-            kind.shortage.as_ref().filter(|_| kind.count(&[Stage::Queued]) > 0).map(|shortage| shortage.among.clone());
+        let shortage = kind.shortage.clone().filter(|_| kind.count(&[Stage::Queued]) > 0);
         let essential = urgency.criticality == Criticality::Essential;
-        if let Some(among) = &among
+        if let Some(Shortage { among, .. }) = &shortage
             && (self.give_back_unused(among, |queue| queue.order.len())
                 || essential && self.give_back_unused(among, |queue| queue.essential.len()))
         {
@@ -202,11 +226,12 @@ impl Broker {
         }
         let want = &self.allocations[urgency.allocation];
         let impatient = want.since + PATIENCE <= self.now;
-        let victim = match (urgency.criticality, &among) {
-            (Criticality::Essential, Some(among)) => self.victim(among, |allocation, stuck| {
+        let victim = match (urgency.criticality, &shortage) {
+            (Criticality::Essential, Some(shortage)) => self.victim(|engine, allocation, stuck| {
                 // Work on a GPU is dear to redo, and its end frees the place as surely.
                 let is_dear = allocation.want.needs.has_gpus() && self.now < self.quiet_at(allocation);
-                (stuck || impatient && !is_dear)
+                shortage.is_held_by(engine, &allocation.want.needs)
+                    && (stuck || impatient && !is_dear)
                     && (allocation.criticality > Criticality::Essential || allocation.is_after(want))
                     && !self.allocations.is_above(allocation, want)
             }),
@@ -214,8 +239,7 @@ impl Broker {
             _ => None,
         };
         let Some(victim) = victim else {
-            let has_evicted =
-                among.filter(|_| essential).is_some_and(|among| self.break_jam(urgency.allocation, &among));
+            let has_evicted = shortage.filter(|_| essential).is_some_and(|it| self.break_jam(urgency.allocation, &it));
             if !has_evicted {
                 self.promote_earliest();
             }
@@ -252,12 +276,13 @@ impl Broker {
     }
 
     /// The engine that is least missed: one that is stuck anyway, or else the least urgent.
-    fn victim(&self, among: &Needs, may_go: impl Fn(&Allocation, bool) -> bool) -> Option<EngineId> {
-        let rivals = self.allocations.working().filter(|(engine, _, allocation)| {
-            !allocation.is_pinned() && is_among(&allocation.want.needs, among) && self.is_working(*engine)
-        });
+    fn victim(&self, may_go: impl Fn(EngineId, &Allocation, bool) -> bool) -> Option<EngineId> {
+        let rivals = self
+            .allocations
+            .working()
+            .filter(|(engine, _, allocation)| !allocation.is_pinned() && self.is_working(*engine));
         let rated = rivals.map(|(engine, id, allocation)| (self.allocations.is_stuck(engine), allocation, id, engine));
-        let allowed = rated.filter(|(stuck, allocation, ..)| may_go(allocation, *stuck));
+        let allowed = rated.filter(|(stuck, allocation, _, engine)| may_go(*engine, allocation, *stuck));
         allowed.max_by_key(|(stuck, allocation, id, _)| (*stuck, allocation.urgency(*id))).map(|(.., engine)| engine)
     }
 
@@ -286,6 +311,9 @@ impl Broker {
         if self.is_working(engine) {
             self.excuse_waits_for(engine);
             self.scarcity.evicted.insert(engine);
+            let essential = self.allocations.of_engine(engine).map(|id| &self.allocations[id]);
+            let essential = essential.filter(|it| it.criticality == Criticality::Essential);
+            self.scarcity.gave_way.extend(essential.map(|it| it.want.subgraph.clone()));
             self.stock.advance(self.now, engine, Stage::Leaving);
             self.stock.decisions.push_back(Decision::Evict { engine });
             self.stale = true;

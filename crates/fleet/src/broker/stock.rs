@@ -1,7 +1,7 @@
 //! The run's engines, from request to release, by kind.
 
 use super::pace::Pace;
-use crate::{Backlog, Decision, EngineId, Order, Priority};
+use crate::{Backlog, Decision, EngineId, Order, Priority, is_among};
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -45,9 +45,19 @@ pub(super) struct Engine {
 }
 
 /// The orchestrator's word that it has no room.
+#[derive(Clone)]
 pub(super) struct Shortage {
     pub reason: String,
     pub among: Needs,
+    /// As in [`crate::Notice::Queued`].
+    pub holders: Option<BTreeSet<EngineId>>,
+}
+
+impl Shortage {
+    /// Whether the end of this engine of the run would free some of what is lacking.
+    pub fn is_held_by(&self, engine: EngineId, needs: &Needs) -> bool {
+        is_among(needs, &self.among) && self.holders.as_ref().is_none_or(|holders| holders.contains(&engine))
+    }
 }
 
 #[derive(Default)]
@@ -239,6 +249,12 @@ impl Stock {
         self.spent += record.cost(now);
         let (unused, silent) = (record.stage < Stage::Working, record.is_silent);
         self.decisions.push_back(Decision::Order(Order::Release { engine, unused, silent }));
+    }
+
+    pub fn shun(&mut self, engine: EngineId) {
+        if self.engines.get(&engine).is_some_and(|record| record.stage >= Stage::Idle) {
+            self.decisions.push_back(Decision::Order(Order::Shun { engine }));
+        }
     }
 
     pub fn write_off(&mut self, engine: EngineId) {

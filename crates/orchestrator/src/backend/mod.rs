@@ -12,6 +12,7 @@ use crate::{Badge, Pass, Ticket};
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -137,6 +138,14 @@ pub trait Backend {
     /// The engine has started and been heard from.
     fn arrived(&mut self, _key: Key) {}
 
+    /// The run of `session` has lost this engine, or may be about to. Its next ones had better be elsewhere.
+    fn shun(&mut self, _session: Session, _key: Key) {}
+
+    /// The engines that hold some of what `needs` lacks, if there are more kinds of place than one.
+    fn holders(&self, _needs: &Needs) -> Option<BTreeSet<Key>> {
+        None
+    }
+
     /// Engines of this run that could run elsewhere, and whose going would make room for `needs`.
     fn in_the_way(&mut self, _session: Session, _needs: &Needs) -> Vec<Key> {
         Vec::new()
@@ -154,6 +163,14 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn arrived(&mut self, key: Key) {
         (**self).arrived(key);
+    }
+
+    fn shun(&mut self, session: Session, key: Key) {
+        (**self).shun(session, key);
+    }
+
+    fn holders(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        (**self).holders(needs)
     }
 
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {

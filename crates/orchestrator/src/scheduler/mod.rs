@@ -4,6 +4,7 @@
 //! ([`teams`]). Within it, essential ones go to the oldest run, so that it can gather what it needs to finish, and others
 //! to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
 
+mod blocked;
 mod dormancy;
 mod limits;
 mod reclaim;
@@ -14,6 +15,7 @@ mod teams;
 use crate::backend::{Backend, Key, Launch, Placement, Report};
 use crate::protocol::{HeldEngine, Reply, Request, Session, VERSION};
 use crate::{Desk, Dormitory, LocalOptions, Posting};
+use blocked::Blockage;
 use dormancy::Dormancy;
 use limits::Limits;
 use offshoot_fleet::{EngineId, Priority};
@@ -91,8 +93,8 @@ struct Queue {
     teams: BTreeMap<TeamName, BTreeSet<Rank>>,
     /// Requests that have had no reply yet.
     unanswered: Vec<Key>,
-    /// The engines that stood in the way at the last try.
-    blocked_by: Option<Needs>,
+    /// What stood in the way at the last try.
+    blocked_by: Option<Blockage>,
     granted_at: Duration,
 }
 
@@ -299,6 +301,10 @@ impl<B: Backend> Scheduler<B> {
                     self.backend.arrived(machine);
                 }
             }
+            Request::Shun { engine } => {
+                let key = Key { session, engine };
+                self.backend.shun(session, self.stock.machine_of(key).unwrap_or(key));
+            }
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
             Request::Spare { engine } => self.spare(now, Key { session, engine }),
             Request::Wake { engine, runner } => {
@@ -382,6 +388,7 @@ impl<B: Backend> Scheduler<B> {
         }
         if !self.queues.is_empty() && self.review_at <= now {
             self.review_at = now + reclaim::REVIEW_PERIOD;
+            Vec::from_iter(self.queues.keys().cloned()).iter().for_each(|needs| self.explain_waits(needs));
             self.reclaim(now);
         }
         self.review_stock(now);
@@ -432,15 +439,19 @@ impl<B: Backend> Scheduler<B> {
     /// Grants requests in order of precedence, until every kind is blocked.
     fn dispatch(&mut self, now: Duration) {
         let mut heads: BTreeSet<_> = self.queues.keys().filter_map(|needs| self.head(needs)).collect();
-        let mut passed_over = Vec::new();
+        let mut passed_over: Vec<(Session, Needs)> = Vec::new();
         while let Some((precedence @ Precedence { rank, .. }, needs)) = heads.pop_first() {
             if self.limits.next_start() > now {
                 return;
             }
+            // A run's large engine may be waiting for the work of its other essential ones.
+            let (session, is_essential) = (rank.key.session, rank.priority.0 == Priority::Essential);
+            let kept = passed_over.iter().filter(|(waiter, _)| !is_essential || *waiter != session);
+            let kept = Vec::from_iter(kept.map(|(_, needs)| needs.clone()));
             // A grant of another kind may have moved this run back.
-            if self.next_in_line(&needs) == Some(precedence) && !self.try_grant(now, rank, &needs, &passed_over) {
-                if rank.priority.0 == Priority::Essential && passed_over.len() < PASSED_OVER_MAX {
-                    passed_over.push(needs);
+            if self.next_in_line(&needs) == Some(precedence) && !self.try_grant(now, rank, &needs, &kept) {
+                if is_essential && passed_over.len() < PASSED_OVER_MAX {
+                    passed_over.push((session, needs));
                 }
                 continue;
             }
@@ -489,7 +500,7 @@ impl<B: Backend> Scheduler<B> {
                 return false;
             }
             Placement::Full { reason, among } => {
-                self.block(needs, &reason, among);
+                self.block(needs, reason, among);
                 return false;
             }
             Placement::Started => {
@@ -515,22 +526,6 @@ impl<B: Backend> Scheduler<B> {
         }
         self.edit(key.session, |run| run.take_waiting(key.engine));
         true
-    }
-
-    fn block(&mut self, needs: &Needs, reason: &str, among: Needs) {
-        let Some(queue) = self.queues.get_mut(needs) else { return };
-        // A run gives back only engines that compete with its request, so it must hear when those change.
-        if queue.blocked_by.as_ref().is_some_and(|before| *before != among) {
-            let requests = |session| self.runs[&session].waiting_for(needs).map(move |engine| Key { session, engine });
-            queue.unanswered = queue.teams.values().flatten().flat_map(|rank| requests(rank.key.session)).collect();
-        }
-        for Key { session, engine } in queue.unanswered.drain(..) {
-            if self.runs.get(&session).is_some_and(|run| run.is_waiting(engine)) {
-                self.replies
-                    .push_back((session, Reply::Queued { engine, reason: reason.to_owned(), among: among.clone() }));
-            }
-        }
-        queue.blocked_by = Some(among);
     }
 
     fn found(&mut self, now: Duration, key: Key, needs: Needs) {

@@ -25,7 +25,7 @@ impl<B: Backend> Scheduler<B> {
             // Only the most senior run, of whichever team, can have stuck ones give way.
             let first = *queue.teams.values().filter_map(|ranks| ranks.first()).min()?;
             let rank = if first.priority.0 == Priority::Essential { first } else { self.next_in_line(needs)?.rank };
-            Some((rank, queue.blocked_by.as_ref()?, queue.granted_at))
+            Some((rank, &queue.blocked_by.as_ref()?.among, queue.granted_at))
         });
         let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();
         heads.sort();

@@ -6,7 +6,7 @@ pub(crate) mod monitor;
 
 use crate::backend::{Backend, Key, Report};
 use crate::leadership::Mandate;
-use crate::protocol::{Hello, Reply, Request, Session};
+use crate::protocol::{Hello, Reply, Request, Session, Welcome};
 use crate::scheduler::{Scheduler, Usage};
 use crate::{Desk, Posting};
 pub(crate) use gate::Gate;
@@ -168,7 +168,8 @@ impl<B: Backend> Server<B> {
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
-                    _ = replies.try_send(Reply::Welcome { wants_news: true, images: self.images, dormancy: true });
+                    let welcome = Welcome { wants_news: true, images: self.images, dormancy: true, shuns: true };
+                    _ = replies.try_send(Reply::Welcome(welcome));
                     self.connections.insert(hello.session, replies);
                 } else {
                     _ = replies.try_send(Reply::Denied { reason: "the session is another run's".to_owned() });

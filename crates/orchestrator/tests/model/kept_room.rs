@@ -60,3 +60,8 @@ fn a_stuck_run_that_does_not_give_way_gets_room_that_is_kept_for_another() {
 fn a_run_that_holds_nothing_never_gets_it() {
     assert_eq!(served_within(120, &[(1, 1), (0, CORES), (2, 1)]), [1]);
 }
+
+#[test]
+fn room_is_not_kept_from_the_essential_engines_of_the_run_that_waits() {
+    assert_eq!(served_within(1, &[(0, 1), (0, CORES), (0, 1), (1, 1)]), [0, 0]);
+}

@@ -250,6 +250,7 @@ impl World {
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
                 Order::Unmet { engines } => Request::Unmet { engines },
                 Order::Dormancy(_) => unreachable!("no want names a runner"),
+                Order::Shun { engine } => Request::Shun { engine },
                 Order::Arrived { engine } => Request::Arrived { engine },
                 Order::Release { engine, unused, silent } => Request::Release { engine, unused, silent },
             };

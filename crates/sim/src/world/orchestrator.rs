@@ -60,7 +60,7 @@ impl World<'_> {
             Order::Start { engine, priority, .. } => {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
-            Order::Arrived { .. } | Order::Unmet { .. } => {}
+            Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. } => {}
             Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
             Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
                 self.orchestrator.waking.insert(engine, runner);
@@ -99,7 +99,12 @@ impl World<'_> {
         if self.orchestrator.queued.contains_key(&engine) {
             self.count("engines queued");
             self.orchestrator.has_denied = true;
-            self.notify(Notice::Queued { engine, reason: "no place is free".into(), among: Needs::default() });
+            self.notify(Notice::Queued {
+                engine,
+                reason: "no place is free".into(),
+                among: Needs::default(),
+                holders: None,
+            });
         }
     }
 

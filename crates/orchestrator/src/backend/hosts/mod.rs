@@ -15,7 +15,7 @@ use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -369,6 +369,16 @@ impl Backend for Hosts {
             log!("host {:?} starts engines again", machine.offer.name);
             table.report(Report::Room);
         }
+    }
+
+    fn shun(&mut self, session: Session, key: Key) {
+        let mut table = self.0.lock().unwrap();
+        let now = table.born.elapsed();
+        table.machine_of(key).into_iter().for_each(|machine| machine.shun(now, session));
+    }
+
+    fn holders(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        Some(self.0.lock().unwrap().fleet().holders(needs))
     }
 
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {

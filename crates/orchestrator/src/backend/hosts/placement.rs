@@ -6,13 +6,15 @@ use crate::protocol::Session;
 use offshoot_fleet::is_among;
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Engines with this tag get a device on a host that hands them out, unless they say how many they want.
 const GPU_TAG: &str = "gpu";
 /// How long a host that was cleared for a large engine is the last choice for that run's others.
 const KEPT_TIME: Duration = Duration::from_secs(600);
+/// How long a host on which a run has lost an engine comes after the others, for that run.
+const SHUNNED_TIME: Duration = Duration::from_secs(600);
 const PROGRAMS_REMEMBERED_MAX: usize = 64;
 
 /// What a host says that it has.
@@ -59,6 +61,13 @@ impl Offer {
             && self.has_room(needs, Amounts::default())
     }
 
+    /// Whether an engine like `other` takes some of what `needs` lacks.
+    fn is_in_the_way(&self, other: &Needs, needs: &Needs, taken: Amounts) -> bool {
+        let (freed, wanted) = (self.taken_by(other), self.taken_by(needs));
+        let is_short = |index: usize| sum(taken, wanted)[index] > self.amounts[index];
+        (0..wanted.len()).any(|index| freed[index] > 0 && wanted[index] > 0 && is_short(index))
+    }
+
     fn has_room(&self, needs: &Needs, taken: Amounts) -> bool {
         let wanted = self.taken_by(needs);
         (0..wanted.len()).all(|index| wanted[index] == 0 || sum(wanted, taken)[index] <= self.amounts[index])
@@ -74,14 +83,16 @@ pub(super) struct Machine {
     shared_gpus: Vec<BTreeMap<Key, u64>>,
     /// The kind of engine that a run had it cleared for, and until when that counts.
     kept_for: BTreeMap<Session, (Needs, Duration)>,
+    /// When each run last lost an engine here.
+    lost_at: BTreeMap<Session, Duration>,
     /// Those that it has run, the latest first.
     programs: Vec<u64>,
 }
 
 impl Machine {
     pub fn new(offer: Offer) -> Self {
-        let (health, engines, used, shared_gpus, kept_for) = Default::default();
-        Self { offer, programs: Vec::new(), health, engines, used, shared_gpus, kept_for }
+        let (health, engines, used, shared_gpus, kept_for, lost_at) = Default::default();
+        Self { offer, programs: Vec::new(), health, engines, used, shared_gpus, kept_for, lost_at }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -134,13 +145,19 @@ impl Machine {
         self.kept_for.insert(session, (needs.clone(), now + KEPT_TIME));
     }
 
+    pub fn shun(&mut self, now: Duration, session: Session) {
+        self.lost_at.retain(|_, at| now < *at + SHUNNED_TIME);
+        self.lost_at.insert(session, now);
+    }
+
     /// The least goes first. GPU hosts are kept for GPU work, and engines are spread by the hosts' cores.
     fn cost(&self, now: Duration, session: Session, needs: &Needs) -> impl Ord + use<> {
         let kept = self.kept_for.get(&session).is_some_and(|(kind, until)| kind != needs && now < *until);
         let wasteful = self.offer.amounts[GPUS] > 0 && self.offer.gpus_for(needs) == 0;
         let [engines, cpus, ..] = self.used;
         let load = (u128::from(engines.max(cpus)) + 1) * 1_000_000 / u128::from(self.offer.amounts[CPUS].max(1));
-        (self.health.trust(now), kept, wasteful, load)
+        let lost_at = self.lost_at.get(&session).copied().filter(|&at| now < at + SHUNNED_TIME);
+        (self.health.trust(now), kept, wasteful, lost_at, load)
     }
 }
 
@@ -206,6 +223,17 @@ impl Fleet<'_> {
         roomy.min_by_key(|(_, machine)| (machine.cost(self.now, session, needs), is_new(machine)))
     }
 
+    /// On a host whose room is only being kept for another, any engine's end brings its turn nearer.
+    pub fn holders(&self, needs: &Needs) -> BTreeSet<Key> {
+        let mut holders = BTreeSet::new();
+        for (_, machine) in self.suiting(needs) {
+            let is_kept = machine.has_room(needs, machine.used);
+            let holds = |other| is_kept || machine.offer.is_in_the_way(other, needs, machine.used);
+            holders.extend(machine.engines.iter().filter(|(_, other)| holds(other)).map(|(&key, _)| key));
+        }
+        holders
+    }
+
     /// The host on which the fewest of the run's engines need to go elsewhere to make room, and those engines.
     pub fn clearing(&self, session: Session, needs: &Needs) -> Option<(u64, Vec<Key>)> {
         let clear = |(id, machine): (u64, &Machine)| {
@@ -215,12 +243,10 @@ impl Fleet<'_> {
                 if machine.offer.has_room(needs, used) {
                     break;
                 }
-                let (freed, wanted) = (machine.offer.taken_by(kind), machine.offer.taken_by(needs));
-                let is_short = |index: usize| sum(used, wanted)[index] > machine.offer.amounts[index];
-                let helps = (0..used.len()).any(|index| freed[index] > 0 && wanted[index] > 0 && is_short(index));
+                let helps = machine.offer.is_in_the_way(kind, needs, used);
                 if let Some((other, host)) = self.roomiest(session, kind, &reserved, Some(id)).filter(|_| helps) {
                     reserve(&mut reserved, other, host, kind);
-                    used = less(used, freed);
+                    used = less(used, machine.offer.taken_by(kind));
                     moved.push(key);
                 }
             }
@@ -333,6 +359,23 @@ mod tests {
         machines[0].health.ended(Duration::ZERO, key);
         assert_eq!([cpus(1), cpus(2)].map(|needs| outcome(&machines, &needs, &[])), ["host 1", "behind engine()"]);
         assert_eq!(outcome(&machines, &Needs { tags: vec!["only".into()], ..cpus(1) }, &[]), "host 0");
+    }
+
+    #[test]
+    fn a_run_avoids_the_host_on_which_it_last_lost_an_engine() {
+        let mut machines = [machine(&[], 8, 0, &[]), machine(&[], 2, 0, &[])];
+        machines[0].shun(Duration::ZERO, Session(1));
+        assert_eq!(outcome(&machines, &cpus(1), &[]), "host 0");
+        machines[0].shun(Duration::ZERO, Session(0));
+        assert_eq!([cpus(1), cpus(4)].map(|needs| outcome(&machines, &needs, &[])), ["host 1", "host 0"]);
+        machines[1].shun(Duration::from_secs(1), Session(0));
+        assert_eq!(outcome(&machines, &cpus(1), &[]), "host 0");
+    }
+
+    #[test]
+    fn only_engines_that_take_what_is_lacking_on_a_suitable_host_hold_it() {
+        let machines = [machine(&[], 8, 0, &[Needs::default(), cpus(1)]), machine(&[], 2, 0, &[cpus(1)])];
+        assert_eq!(fleet(&machines).holders(&cpus(8)), [Key { session: Session(0), engine: 1 }].into());
     }
 
     #[test]
