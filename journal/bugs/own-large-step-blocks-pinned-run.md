@@ -1,13 +1,11 @@
 # own-large-step-blocks-pinned-run
 
-Status: open
-Part: 2
-Summary: A run has a `live` server on one core of a host, a step that waits for that whole host, and a later client that would end the server. The client gets no engine, though three cores stand idle, and the run hangs past its `--deadline`.
+Status: fixed
 
-- **Found by** a model, testing the fix of `reservation-deadlocks-pinned-run`, of which this is what is left.
+- **Found by** a model.
 - **How it showed.** A run has a `live` server on one core of a host, a step that waits for that whole host, and a later client
   that would end the server. The client gets no engine, though three cores stand idle, and the run hangs past its `--deadline`.
-- **Promise.** docs/orchestrator.md: "A run that holds engines, and gives none back, gets that room for an essential one".
-- **Likely cause.** `make_room` in crates/orchestrator/src/scheduler/reclaim.rs leaves the waiting run out of the holders, so
-  `lend_kept_room` never serves it. That also serves only essential requests, and only the earliest waiting step becomes one.
-- **Test.** `checks/open-bugs/tests/own-large-step-blocks-pinned-run`, which is expected to fail.
+- **Cause.** The run asked for nothing behind its large step, and the orchestrator kept the room from that same run.
+- **Fix.** A small essential step passes the large one, until it has had to give way. See [the rule](../rule-deadlines.md).
+- **Test.** `a_small_step_passes_a_large_one_until_it_has_had_to_give_way`, in `crates/fleet/tests/broker.rs`, and
+  `crates/orchestrator/tests/model/kept_room.rs`.
