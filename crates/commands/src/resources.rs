@@ -54,8 +54,6 @@ pub struct Resources {
     pub folder_lists: Semaphore,
     /// Those that must run again without some of their `cache_folders`.
     pub doubted_steps: std::sync::Mutex<std::collections::HashMap<offshoot_folders::Digest, offshoot_folders::Caution>>,
-    /// The turn to have a worker's large item or line in memory.
-    pub large_text: Semaphore,
     /// An attempt needs one from before it counts as finished until its folder is gone.
     pub unremoved: Semaphore,
     /// The turn to send reports, or a failed command's folders.
@@ -72,7 +70,7 @@ pub struct Resources {
 impl Resources {
     pub fn new(scratch: PathBuf, grace: Duration) -> Self {
         let [disk_jobs, removals, grown_pipes] = [DISK_JOBS_MAX, REMOVALS_MAX, GROWN_PIPES_MAX].map(Semaphore::new);
-        let [folder_lists, large_text, unremoved] = [1, 1, FINISHED_UNREMOVED_MAX].map(Semaphore::new);
+        let [folder_lists, unremoved] = [1, FINISHED_UNREMOVED_MAX].map(Semaphore::new);
         let (workplace, activity, workers, images, folders, locale) = Default::default();
         Self {
             scratch,
@@ -96,7 +94,6 @@ impl Resources {
             locale,
             folder_lists,
             doubted_steps: Default::default(),
-            large_text,
             unremoved,
             attaching: Semaphore::new(1),
             spare_failures: 0.into(),

@@ -34,6 +34,7 @@ mod spare_folders;
 mod spill;
 mod steps;
 mod tail;
+mod text;
 mod timeout;
 mod vetting;
 mod worker;

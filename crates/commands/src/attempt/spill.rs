@@ -1,5 +1,6 @@
 //! Bytes that an attempt must hold, which go to the scratch disk once there are many.
 
+use super::text::Text;
 use super::{Step, trouble};
 use crate::resources::Resources;
 use bytes::Bytes;
@@ -7,7 +8,6 @@ use offshoot_graph::CommandOutcome;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use tokio::sync::SemaphorePermit;
 
 const HELD_BYTES_MAX: usize = 64 << 10;
 
@@ -34,6 +34,10 @@ impl Spill {
             self.held.extend_from_slice(&bytes);
             return Ok(());
         }
+        self.store(resources, bytes).await
+    }
+
+    async fn store(&mut self, resources: &Resources, bytes: Bytes) -> Step<()> {
         let (file, folder, at) = (self.file.clone(), resources.scratch.clone(), self.stored);
         let held = std::mem::take(&mut self.held);
         let store = move || {
@@ -64,10 +68,15 @@ impl Spill {
         Ok(bytes.into())
     }
 
-    /// If it is large, it comes with the engine's one turn to have such a text in memory. Whoever holds that must wait
-    /// for nothing but the disk.
-    pub async fn into_whole(self, resources: &Resources) -> Step<(Bytes, Option<SemaphorePermit<'_>>)> {
-        let turn = if self.file.is_some() { resources.large_text.acquire().await.ok() } else { None };
-        Ok((self.read(resources, 0, usize::MAX).await?, turn))
+    /// Looks through all of it, on another thread if it is on disk.
+    pub async fn examine<T: Send + 'static>(
+        &mut self,
+        resources: &Resources,
+        look: impl FnOnce(&mut Text<'_>) -> io::Result<T> + Send + 'static,
+    ) -> Step<T> {
+        let Some(file) = self.file.clone() else { return look(&mut Text::held(&self.held)).map_err(unspilled) };
+        self.store(resources, Bytes::new()).await?;
+        let len = self.stored;
+        resources.on_disk(move || look(&mut Text::stored(&file, len))).await.map_err(unspilled)
     }
 }

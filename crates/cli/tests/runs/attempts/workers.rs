@@ -24,6 +24,18 @@ fn large_answers_that_come_together_fit_in_memory() {
 }
 
 #[test]
+fn a_large_item_and_its_answer_are_never_loaded() {
+    let folder = Folder::new();
+    folder.write("item", format!("\"{}\"", "a".repeat(15_000_000)));
+    // Its answer is the request, with the item as the result.
+    let body =
+        r#"read("item") | exec(["sh", "-c", "head -n 1 | sed s/item/result/; cat"], worker: true) | write("out")"#;
+    // An engine takes under 40 MiB, so one whole copy would show.
+    folder.start_body(body, "--memory 64MiB").succeeds().assert_kept_to(51);
+    assert_same(&folder.read("out"), &[&folder.read("item")[..], b"\n"].concat());
+}
+
+#[test]
 fn an_answer_counts_though_the_log_waits_for_longer_than_the_timeout() {
     let folder = Folder::new();
     let ask = worker(&folder, "hold start; for n in 1 2 3; do echo $n >&2; sleep 0.1; done; tally answered");

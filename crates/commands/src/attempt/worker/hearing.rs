@@ -1,8 +1,8 @@
 //! Gives a worker one item, and sorts what it prints until it has answered.
 
-use super::protocol::{Line, Request};
+use super::protocol::{Line, Request, unescape};
 use super::stock::Worker;
-use super::{TEXT_BYTES_MAX, too_long};
+use super::{PIECE_BYTES_MAX, TEXT_BYTES_MAX, pieces, too_long};
 use crate::attempt::spill::Spill;
 use crate::attempt::{Attempt, KILLED, Step, broken_pipe};
 use crate::mask::Mask;
@@ -11,10 +11,10 @@ use bytes::Bytes;
 use offshoot_graph::{CommandOutcome, CommandOutput};
 use offshoot_os::supervise::PipeReader;
 use std::io::IoSlice;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::sync::SetOnce;
 
-const PIECE_BYTES_MAX: usize = 64 << 10;
 /// With a `timeout`, how long a new worker may take to read its first item, unless that is longer.
 const START_PATIENCE: Duration = Duration::from_secs(600);
 const START_POLL: Duration = Duration::from_millis(20);
@@ -127,27 +127,50 @@ impl<'a> Hearing<'a> {
     }
 
     async fn take_line(&mut self) -> Step<()> {
-        let resources = &self.attempt.resources;
-        let (mut line, _turn) = std::mem::take(&mut self.line).into_whole(resources).await?;
-        self.note(CommandOutput::Stdout, line.split_to(self.request.stray_length(&line))).await?;
-        match if self.answer.is_some() { Ok(Line::Log) } else { self.request.judge(&line) } {
-            Ok(Line::Log) => self.note(CommandOutput::Stdout, line).await?,
-            Ok(Line::Result(result)) => {
-                drop(line);
-                self.result.append(resources, result).await?;
+        let (resources, request, mut line) = (&self.attempt.resources, *self.request, std::mem::take(&mut self.line));
+        let (stray, heard) = match self.answer {
+            Some(_) => (0, Line::Log),
+            None => line.examine(resources, move |line| request.hear(line)).await?,
+        };
+        let is_answer = matches!(heard, Line::Result(_) | Line::Error(_));
+        self.note_part(&line, 0..if is_answer { stray } else { line.len() }).await?;
+        match heard {
+            Line::Log => {}
+            Line::Result(value) => {
+                for piece in pieces(value) {
+                    self.result.append(resources, line.read(resources, piece.start, piece.len()).await?).await?;
+                }
+                self.result.append(resources, "\n".into()).await?;
                 self.answer = Some(Ok(0));
             }
-            Ok(Line::Error(text)) => {
-                drop(line);
-                self.note(CommandOutput::Stdout, format!("{}\n", text.trim_end()).into()).await?;
+            Line::Error(value) => {
+                self.note_error(&line, value).await?;
                 self.answer = Some(Err(CommandOutcome::Rejected(REFUSED)));
             }
-            Err(why) => {
-                self.note(CommandOutput::Stdout, line).await?;
-                return Err(CommandOutcome::Failed(why));
-            }
+            Line::Refused(why) => return Err(CommandOutcome::Failed(why)),
         }
         Ok(())
+    }
+
+    /// Logs a string as its text, and any other value as JSON.
+    async fn note_error(&mut self, line: &Spill, value: Range<usize>) -> Step<()> {
+        let resources = &self.attempt.resources;
+        let first = line.read(resources, value.start, value.len().min(PIECE_BYTES_MAX)).await?;
+        if first.starts_with(b"\"") {
+            let mut rest = value.start + 1..value.end - 1;
+            while !rest.is_empty() {
+                let (text, length) =
+                    unescape(&line.read(resources, rest.start, rest.len().min(PIECE_BYTES_MAX)).await?);
+                rest.start += length;
+                let text = if rest.is_empty() { text.trim_ascii_end() } else { &text };
+                self.note(CommandOutput::Stdout, Bytes::copy_from_slice(text)).await?;
+            }
+        } else if let Ok(small) = serde_json::from_slice::<serde_json::Value>(&first) {
+            self.note(CommandOutput::Stdout, small.to_string().into()).await?;
+        } else {
+            self.note_part(line, value).await?;
+        }
+        self.note(CommandOutput::Stdout, "\n".into()).await
     }
 
     /// Gives the item's status. Unless there is an answer, the worker is gone afterwards.
@@ -178,7 +201,7 @@ impl<'a> Hearing<'a> {
             }
         };
         let rest = std::mem::take(&mut self.line);
-        self.note_all(&rest).await?;
+        self.note_part(&rest, 0..rest.len()).await?;
         if let Err(CommandOutcome::TimedOut(_)) = status {
             self.note(CommandOutput::Stdout, NO_ANSWER[usize::from(rest.len() == 0)..].into()).await?;
         }
@@ -188,7 +211,7 @@ impl<'a> Hearing<'a> {
     pub async fn end_log(&mut self, has_answered: bool) -> Step<()> {
         if self.attempt.spec.log || !self.attempt.spec.read[0] {
             let result = std::mem::take(&mut self.result);
-            self.note_all(&result).await?;
+            self.note_part(&result, 0..result.len()).await?;
             self.result = result;
         }
         for output in [CommandOutput::Stdout, CommandOutput::Stderr] {
@@ -214,9 +237,10 @@ impl<'a> Hearing<'a> {
         self.log.append(&self.attempt.resources, masked).await
     }
 
-    async fn note_all(&mut self, stdout: &Spill) -> Step<()> {
-        for at in (0..stdout.len()).step_by(PIECE_BYTES_MAX) {
-            self.note(CommandOutput::Stdout, stdout.read(&self.attempt.resources, at, PIECE_BYTES_MAX).await?).await?;
+    async fn note_part(&mut self, stdout: &Spill, part: Range<usize>) -> Step<()> {
+        for piece in pieces(part) {
+            let text = stdout.read(&self.attempt.resources, piece.start, piece.len()).await?;
+            self.note(CommandOutput::Stdout, text).await?;
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ use bytes::Bytes;
 use hearing::Hearing;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, Piece};
 use protocol::Request;
+use std::ops::Range;
 use std::sync::Arc;
 use stock::Worker;
 
@@ -26,11 +27,16 @@ use stock::Worker;
 const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A result up to this size is handed in before the next item starts, so that losing the engine redoes only that one.
 const PROMPT_RESULT_BYTES_MAX: usize = 4 << 10;
+const PIECE_BYTES_MAX: usize = 64 << 10;
 const FILES_DIFFER: &str =
     "[worker: another has started, since this item's `files` differ. Give an item its own as `item_files`]";
 
 fn too_long(what: &str) -> CommandOutcome {
     CommandOutcome::Failed(format!("{what} is over {} MiB", TEXT_BYTES_MAX >> 20))
+}
+
+fn pieces(text: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    text.clone().step_by(PIECE_BYTES_MAX).map(move |at| at..text.end.min(at + PIECE_BYTES_MAX))
 }
 
 impl Attempt {
@@ -147,10 +153,17 @@ impl Attempt {
                 return Err(too_long("a worker's item"));
             }
         }
-        let (item, _turn) = item.into_whole(&self.resources).await?;
-        let mut request = Request::new(&item, folder).map_err(CommandOutcome::Failed)?;
-        drop(item);
-        line.append(&self.resources, std::mem::take(&mut request.line).into()).await?;
+        let value = item.examine(&self.resources, protocol::find_item).await?.map_err(CommandOutcome::Failed)?;
+        let request = Request::new();
+        let (start, end) = request.envelope(folder);
+        line.append(&self.resources, start.into()).await?;
+        for piece in pieces(value) {
+            let mut piece = Vec::from(item.read(&self.resources, piece.start, piece.len()).await?);
+            // JSON has these only between its tokens.
+            piece.retain(|byte| !matches!(byte, b'\r' | b'\n'));
+            line.append(&self.resources, piece.into()).await?;
+        }
+        line.append(&self.resources, end.into()).await?;
         Ok((request, line))
     }
 
