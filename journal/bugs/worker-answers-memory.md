@@ -15,5 +15,5 @@ earlier one.
 
 **Test.** `attempts::workers::large_answers_that_come_together_fit_in_memory`, in `crates/cli/tests/runs`.
 
-**Cost.** Large items and answers pass through the scratch disk. The one that is loaded takes up to 32 MiB outside the
-budget. Speed not measured.
+**Cost.** Large items and answers pass through the scratch disk. The one that was loaded took up to 32 MiB outside the
+budget, [until none was](worker-answer-outside-budget.md). Speed not measured.

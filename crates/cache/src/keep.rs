@@ -48,9 +48,13 @@ impl Handler {
         let (shared, first) = (self.shared.clone(), self.spec.inputs().len());
         let (store, outputs) =
             (&shared.store, Vec::from_iter((0..3_u8).filter(|&it| self.about.outputs[usize::from(it)])));
-        let (scratch, label) = (shared.scratch.clone(), store.label(self.about.name.clone()));
-        let mut writer =
-            store.patience.hold(store.briefly(0, move |it| Writer::new(it.blobs()?.begin(&scratch)?, &label))?);
+        // Its command may wait long for an engine, so the file is made only when there is something for it.
+        let (name, mut begun) = (self.about.name.clone(), None);
+        let begin = || {
+            let (scratch, label) = (shared.scratch.clone(), store.label(name.clone()));
+            let writer = store.briefly(0, move |it| Writer::new(it.blobs()?.begin(&scratch)?, &label));
+            writer.map(|writer| store.patience.hold(writer))
+        };
         let (mut contents, mut has_succeeded, mut len) = (<[StreamDigest; 3]>::default(), false, 0);
         let (mut digests, mut open) = (vec![String::new(); first], first + outputs.len() + 1);
         while open > 0 {
@@ -63,6 +67,7 @@ impl Handler {
                 None => digests[input] = value(&pieces).to_text(),
                 Some(Some(&output)) => {
                     pieces.iter().for_each(|piece| contents[usize::from(output)].add(piece));
+                    let writer = begun.take().map_or_else(begin, Ok).map(|writer| begun.insert(writer))?;
                     len = writer.with(pieces.iter().map(|piece| piece.size() as u64).sum(), move |writer| {
                         pieces.iter().try_for_each(|piece| writer.add(output, piece)).map(|()| writer.len)
                     })?;
@@ -80,6 +85,7 @@ impl Handler {
         let attempt = if has_succeeded { self.attempt_that(fits)? } else { None };
         // It has failed or been taken back, or it ran under an earlier root.
         let Some((finished, attempt)) = attempt else { return Ok(()) };
+        let mut writer = begun.map_or_else(begin, Ok)?;
         let (spec, about, store) = (self.spec.clone(), self.about.clone(), store.clone());
         let platform = attempt.platform.clone();
         let (steps, scratch) = (about.steps.clone(), shared.scratch.clone());

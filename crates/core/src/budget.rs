@@ -88,12 +88,16 @@ pub(crate) struct Budget {
     /// What linked items take when they aren't running. Running fewer at once wouldn't free it, so it only scales the
     /// limits of the rest.
     pub tables: Account,
+    /// Linked items that are open, which count as tables. Joining them frees it.
+    pub results: Account,
     /// Those of what is on disk, which count as tables.
     indexes: Account,
     /// The spool's part of that.
     pub page_index: Charge,
     /// Values, and what built-ins can't do without.
     pub held: Account,
+    /// The cache's look-ups under way. They end once their readers move, so they only hold later work back.
+    pub look_ups: Account,
     /// What can go to disk when asked.
     pub sheddable: Account,
     /// What the jobs under way may take.
@@ -106,7 +110,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(limits: &Limits, checkpoints: Account, indexes: Account) -> Self {
-        let (frames, tables, held, sheddable, working, promised) = Default::default();
+        let (frames, tables, results, held, look_ups, sheddable, working, promised) = Default::default();
         let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
         Self {
             resident_bytes,
@@ -118,7 +122,9 @@ impl Budget {
             page_index: indexes.charge(0),
             indexes,
             tables,
+            results,
             held,
+            look_ups,
             sheddable,
             working,
             promised,
@@ -135,17 +141,17 @@ impl Budget {
 
     /// What can't be freed on request.
     pub fn kept_bytes(&self) -> u64 {
-        self.frames.bytes() + self.held.bytes() + self.tables.bytes()
+        self.frames.bytes() + self.held.bytes() + self.tables.bytes() + self.results.bytes()
     }
 
     /// All but the streams.
     pub fn used_bytes(&self) -> u64 {
         let stored = self.checkpoints.bytes() + self.indexes.bytes();
-        self.kept_bytes() + stored + self.sheddable.bytes() + self.working.bytes()
+        self.kept_bytes() + stored + self.look_ups.bytes() + self.sheddable.bytes() + self.working.bytes()
     }
 
     fn table_bytes(&self) -> u64 {
-        self.tables.bytes() + self.indexes.bytes()
+        self.tables.bytes() + self.results.bytes() + self.indexes.bytes()
     }
 
     /// Each level of first items gets half of what the one around it left, so no `each` can starve one in its head.
@@ -175,6 +181,11 @@ impl Budget {
         self.table_bytes() > self.work_bytes + self.held_bytes_max / 8
     }
 
+    /// Whether open linked items have half of what the other tables leave.
+    pub fn is_crowded_with_results(&self) -> bool {
+        self.results.bytes() > self.held_bytes_max.saturating_sub(self.table_bytes())
+    }
+
     pub fn is_out_of_tables(&self) -> bool {
         self.table_bytes() > self.held_bytes_max
     }
@@ -182,7 +193,7 @@ impl Budget {
     /// What streams hold beyond their buffer, since a value is never cut, holds later work back too.
     pub fn may_keep(&self, bytes: u64, rank: Rank, stream_bytes: u64) -> bool {
         let excess = (stream_bytes + self.shortfall_bytes).saturating_sub(self.buffer_bytes);
-        let excess = if rank == Rank::Oldest { 0 } else { excess };
+        let excess = if rank == Rank::Oldest { 0 } else { excess + self.look_ups.bytes() };
         self.frames.bytes() + self.held.bytes() + excess + bytes <= self.limit(rank)
     }
 

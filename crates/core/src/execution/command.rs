@@ -1,6 +1,7 @@
 //! Connects one attempt at a command to its streams. A command has no checkpoint but its end.
 
 mod basis;
+mod looking_up;
 mod losses;
 mod reading_on;
 mod repeating;
@@ -103,6 +104,7 @@ pub(crate) struct CommandRun {
     exit: Option<Exit>,
     /// If it is a cache request. Only a hit counts as a command that has started.
     cache_task: Option<CacheTask>,
+    request: Option<looking_up::RequestMemory>,
     /// Whether the root has heard that it started, and not yet how it ended.
     is_announced: bool,
     pub(super) memento: Option<Box<Memento>>,
@@ -220,6 +222,7 @@ impl Execution {
             piped,
             put_off_until: None,
             cache_task: spec.cache_request.as_ref().map(|request| request.task),
+            request: self.charge_request(id),
             is_announced: false,
             memento: None,
             basis: None,
@@ -622,6 +625,7 @@ impl Execution {
             }
         }
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
+        self.look_up_if_due(id);
         self.give_basis_if_fed(id);
         if matches!(&self.nodes[id].state, State::Command(run) if matches!(run.stage, Stage::Started)) {
             self.count_work(id, self.wait_of(id) == Some(crate::Wait::Nothing) && !self.is_taking_files(id));
@@ -831,7 +835,9 @@ impl Execution {
                 self.order(id, CommandOrder::RestsOn(self.command_rests_on(id)));
             }
             self.stamp_feed(id, input);
-            self.order(id, order);
+            if !self.withhold_key(id, input) {
+                self.order(id, order);
+            }
             if feed == Feed::Over {
                 let digests = self.close_input(id, input);
                 self.note_fed(id, reader, digests);

@@ -20,6 +20,8 @@ const JAM_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a job takes however little it does: its thread's stack, and small buffers.
 pub(super) const JOB_BYTES: u64 = 128 << 10;
+/// What a look-up takes from when it has its key: its threads, and a chunk or a small entry. It also has a descriptor.
+pub(super) const LOOK_UP_BYTES: u64 = 384 << 10;
 /// An engine is busy with this many jobs, and crowded if streams then get less than this part of a whole chunk.
 const BUSY_JOBS: u64 = 8;
 const CROWDED_CHUNK_PARTS: u64 = 4;
@@ -28,6 +30,8 @@ const CROWDED_CHUNK_PARTS: u64 = 4;
 enum Queue {
     /// For the memory of one step. Older items go first, so that few are half done at once.
     Steps,
+    /// Look-ups of the oldest work, while others that will end by themselves have the room.
+    LookUps,
     /// An `each` that would start an item, while those that it has keep the engine busy.
     Items,
     /// Calls of the oldest work, which expand one at a time and depth first, so that recursion takes only its depth.
@@ -205,6 +209,24 @@ impl Execution {
         self.ask(id, bytes, true)
     }
 
+    /// The same for a look-up in the cache. That of the oldest work is never refused for good.
+    pub(super) fn ask_to_look_up(&mut self, id: NodeId) -> bool {
+        if self.rank_of(self.nodes[id].frame).0 != Rank::Oldest {
+            return self.ask_to_keep(id, LOOK_UP_BYTES) == Ok(true);
+        }
+        if self.admitted_from(id).is_some() || self.is_oldest_look_up_due(LOOK_UP_BYTES) {
+            self.waiters.remove(id);
+            return true;
+        }
+        self.wait_in(Queue::LookUps, id, LOOK_UP_BYTES);
+        false
+    }
+
+    /// Those that wait for their readers may be waiting for this one.
+    fn is_oldest_look_up_due(&self, bytes: u64) -> bool {
+        self.may_keep(bytes, Rank::InTheWay) || !self.commands.nodes().any(|id| self.is_look_up_moving(id))
+    }
+
     fn ask(&mut self, id: NodeId, bytes: u64, is_call: bool) -> Result<bool, Fault> {
         if self.may_keep(bytes, Rank::LAST) && self.waiters.by_position.is_empty() {
             return Ok(true);
@@ -286,6 +308,7 @@ impl Execution {
         }
         let first = |queue| self.waiters.queue(queue).next();
         let [step, each, call, later] = [Queue::Steps, Queue::Items, Queue::Calls, Queue::Later].map(first);
+        let look_up = first(Queue::LookUps);
         let is_calm = self.budget.working.bytes() == 0;
         if let Some((id, bytes)) = step {
             let fits = self.budget.may_step(bytes, self.stream_bytes());
@@ -299,6 +322,9 @@ impl Execution {
                 None if fits || is_calm => return self.admit(id, Queue::Steps),
                 None => {}
             }
+        }
+        if let Some((id, _)) = look_up.filter(|&(_, bytes)| self.is_oldest_look_up_due(bytes)) {
+            return self.admit(id, Queue::LookUps);
         }
         if let Some((id, _)) = later.filter(|&(id, bytes)| self.is_due(id, bytes)) {
             self.waiters.later_admitted_at = self.now;
@@ -329,7 +355,7 @@ impl Execution {
     /// Runs a node, which gets what it asks for although that may not fit.
     fn admit(&mut self, id: NodeId, queue: Queue) -> bool {
         match queue {
-            Queue::Steps | Queue::Items => {}
+            Queue::Steps | Queue::LookUps | Queue::Items => {}
             Queue::Calls => self.waiters.is_call_overdue = false,
             Queue::Later => self.waiters.later_admitted_at = self.now,
         }

@@ -314,6 +314,7 @@ impl Execution {
         let frames = plan::bodies(&node.step().node.op).map(|body| frame_bytes(&self.plans[&body]));
         match frames.max().filter(|_| node.is_scope()) {
             Some(bytes) => self.ask_to_expand(id, bytes),
+            None if self.begins_with_look_up(id) => Ok(self.ask_to_look_up(id)),
             None => self.ask_to_keep(id, 0),
         }
     }

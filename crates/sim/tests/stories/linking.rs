@@ -83,3 +83,41 @@ fn unsettled_results_are_let_go_again_after_a_loss() {
         assert!(run.outcomes().iter().all(|outcome| outcome.status == offshoot_core::Status::Succeeded));
     });
 }
+
+/// Results that can't be stowed would together take several times the memory.
+fn with_large_results(first: &str, reader: &str) -> Story {
+    story(&format!(
+        r#"range(400) | each(n => if n == 0 {{ {first} | file("0") }} else {{ random_bytes(100, n) | file("{{n}}") }},
+            label: n => "{{n}}", after: n => if n < 2 {{ [] }} else {{ ["1"] }}, width: 3)
+            | each(file => file.data) {reader} | write("data")"#
+    ))
+    .with(|it| (it.settings.limits.work_bytes, it.settings.limits.held_bytes_max) = (256 << 10, 512 << 10))
+}
+
+#[test]
+fn later_items_wait_while_results_for_a_slow_one_crowd_the_memory() {
+    with_large_results(r#"exec(["slow"])"#, "").tell_once(|run| {
+        run.keep_running("slow");
+        run.wait_ms(5000);
+        run.let_exit("slow");
+        run.await_ending(offshoot_core::Status::Succeeded);
+    });
+}
+
+#[test]
+fn later_items_wait_while_results_for_a_slow_reader_crowd_the_memory() {
+    with_large_results(r#"exec(["first"])"#, "| xor(1) on engine()").tell_once(|run| {
+        run.until(|run| run.staged("data") > 0);
+        let reader = run.host("xor");
+        run.freeze(reader);
+        run.wait_ms(2000);
+        run.thaw(reader);
+        run.await_ending(offshoot_core::Status::Succeeded);
+    });
+}
+
+#[test]
+fn items_that_wait_for_joins_weather_faults() {
+    with_large_results(r#"exec(["first", "prelude=60"]) on engine()"#, "| xor(1) on engine()")
+        .weathers(&[Hazard::Kill, Hazard::LostCommand, Hazard::RootCrash], 6);
+}

@@ -36,6 +36,30 @@ fn date(folder: &Folder, name: &str, seconds: u64) {
     File::open(folder.path(name)).unwrap().set_modified(time).unwrap();
 }
 
+#[test]
+fn a_wide_each_of_hits_opens_few_entries_at_once() {
+    let text = r#"treatment main(width: Int) {
+        range(300) | each(n => exec(["seq", "{n}", "{n + 30000}"], cache: true), width: width)
+            | sha256() | bytes() | stdout()
+    }"#;
+    let folder = Folder::new();
+    let [made, taken] = ["width=4", "width=300 --memory 64MiB"].map(|words| run(&folder, text, words));
+    taken.assert_kept_to(64);
+    assert_eq!((taken.text(), outcomes(&taken)), (made.text(), vec!["cached"; 300]));
+}
+
+/// They don't all fit in memory, and those that begin first have to wait for their reader.
+#[test]
+fn hits_of_the_oldest_work_never_wait_for_one_that_waits_for_them() {
+    let made = (0..100).map(|n| format!("let made{n} = exec([\"seq\", \"{n}\", \"30000\"], cache: true)\n"));
+    let names = Vec::from_iter((0..100).rev().map(|n| format!("made{n}"))).join(", ");
+    let (text, folder) = (format!("{}concat({names}) | write(\"out\")", String::from_iter(made)), Folder::new());
+    run(&folder, &text, "");
+    let expected = folder.read("out");
+    assert_eq!(outcomes(&run(&folder, &text, "--memory 64MiB")), ["cached"; 100]);
+    assert_same(&folder.read("out"), &expected);
+}
+
 const SEGMENTS: &str = r#"
     treatment encode(segment: File) -> Stream<File> {
         let encoded = segment.data | sh('''tally encode >&2; tr a-z A-Z; date +%N''', cache: true)

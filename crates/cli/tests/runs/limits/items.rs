@@ -32,3 +32,29 @@ fn saved_items_whose_results_are_read_are_all_remembered_across_a_resume() {
     assert_eq!(folder.text("sizes"), String::from_iter((0..COUNT).map(|n| format!("{}\n", n.to_string().len()))));
     assert_eq!(folder.files("out").len(), COUNT - 1);
 }
+
+#[test]
+fn linked_items_that_are_all_skipped_at_once_are_joined_in_batches() {
+    let folder = Folder::new();
+    let body = r#"let built = try {
+            range(25000) | each(n => if n == 0 { sh("exit 1", keep: ["base"]).files } else { "x" | bytes() | file("f{n}") },
+                label: n => "{n}", after: n => if n == 0 { [] } else { ["{n / 2}"] }, width: 8) | count()
+        }
+        "{built.ok}" | bytes() | write("out")"#;
+    folder.start_body(body, "--memory 64MiB").succeeds().assert_kept_to(64);
+    assert_eq!(folder.text("out"), "false");
+}
+
+#[test]
+#[ignore = "stages 12,000 folders"]
+fn outputs_that_wait_for_a_command_keep_to_the_limit_or_end_the_run() {
+    for (count, status) in [(3000, "succeeded"), (9000, "over_limit")] {
+        let body = format!(
+            r#"sh("seq {count}; hold listing") | lines() | each(n => {{
+                n | bytes() | file("f{{n}}") | write_files("out")
+                if n == "{count}" {{ sh("release listing") }}
+            }}, width: 8)"#
+        );
+        Folder::new().start_body(&body, "--memory 64MiB").ends(status).assert_kept_to(64);
+    }
+}

@@ -11,8 +11,10 @@ use offshoot_graph::{Failure, Shape};
 
 /// An item that is taken back further than this many of its own barriers starts its output again.
 const INNER_BARRIERS_MAX: usize = 64;
-/// What a finished sink takes, here and in the root's store of outputs, until it is acknowledged.
-const WAITING_SINK_BYTES: u64 = 1536;
+/// A batch of joins has one linked item for this much of the budget, of which it takes a few hundredths.
+const WORK_BYTES_A_JOIN: u64 = 256 << 10;
+/// What a finished sink takes, here and in the root's store of outputs, with its share of the commit that acknowledges it.
+const WAITING_SINK_BYTES: u64 = 7680;
 
 fn has_failures(last: &Checkpoint) -> bool {
     !last.uncaught.is_none() || last.outs.iter().any(|pos| pos.end.is_failure())
@@ -32,7 +34,10 @@ impl Execution {
     /// Says whether the node is still running afterwards.
     pub(super) fn join_items(&mut self, id: NodeId) -> bool {
         let ports = self.nodes[id].outs.len();
-        while self.each(id).head < self.each(id).end() && self.may_join_head(id) {
+        // Joining a linked item opens it, and it is stowed again only when the node next runs.
+        let batch = if self.is_linked(id) { self.limits.work_bytes / WORK_BYTES_A_JOIN + 1 } else { u64::MAX };
+        let end_of_batch = self.each(id).head.saturating_add(batch);
+        while self.each(id).head < self.each(id).end().min(end_of_batch) && self.may_join_head(id) {
             let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
             let each = self.each(id);
             if !joined || (each.items.len() == 1 && each.filling.is_some()) || self.head_item(id).done.is_none() {
@@ -208,6 +213,7 @@ impl Execution {
         if let Some(links) = &mut each.links {
             links.note_joined(each.head - 1, starts, before, waiting_bytes > 0 || has_failures(&checkpoint));
             links.charge.add(waiting_bytes);
+            self.wake(id);
         } else {
             let item = each.items.pop_front().expect("there is a head");
             self.review_lead(id, &item);

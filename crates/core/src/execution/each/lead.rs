@@ -31,6 +31,11 @@ impl Lead {
         items < self.items
     }
 
+    /// Whether it holds an item this far behind the head when it is at its longest.
+    pub fn could_reach(self, distance: u64) -> bool {
+        distance < self.items_max
+    }
+
     /// This many items have been needed at once.
     pub fn cover(&mut self, items: u64) {
         self.items = items.clamp(self.items, self.items_max);

@@ -429,6 +429,9 @@ impl Execution {
         let (front, started) = (each.front, each.running - links.unstarted);
         let is_kept_free = number != front && each.item(front).is_none_or(|it| it.frame.is_none());
         let has_place = started + u64::from(is_kept_free) < each.width;
+        if (number != front || started == 0) && self.must_wait_for_joins(id, number) {
+            return false;
+        }
         if number != front && !(has_place && has_memory && self.ask_to_add_item(id)) {
             return false;
         }
@@ -443,6 +446,16 @@ impl Execution {
             None => self.start_linked_item(id, number),
         }
         true
+    }
+
+    /// Whether results that wait to be joined are so many that an item far from the head shouldn't add to them. A reader
+    /// that has yet to start may be waiting for the node to end, so it never holds the first unfinished item back.
+    fn must_wait_for_joins(&mut self, id: NodeId, number: u64) -> bool {
+        let each = self.each(id);
+        let (is_near, is_front) = (each.lead.could_reach(number.saturating_sub(each.head)), number == each.front);
+        !is_near
+            && self.budget.is_crowded_with_results()
+            && !(is_front && self.nodes[id].outs.iter().any(|&out| self.streams.has_unsought(out)))
     }
 
     fn start_linked_item(&mut self, id: NodeId, number: u64) {
