@@ -1,15 +1,10 @@
 # own-folder-backup-entry-per-file
 
-Status: open
-Part: 2
-Summary: A service keeps its state in a bucket, as every replica does. A run saves 100,000 small files in its own folder, and its root far passes `--memory`.
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A service keeps its state in a bucket, as every replica does. A run saves 100,000 small files in its own
   folder, and its root far passes `--memory`.
-- **Likely cause.** crates/storage/src/own_folder/backup.rs:24 and :73. The index, two maps of inodes, the names and the
-  changes are all in memory, outside the budget.
-- **Elsewhere.** (read) the next root restores from the same index.
-- **Tried.** Nothing yet.
-- **A fix to try.** keep the index on disk, as the ledger is, and journal changes as they are found.
-- **Test.** `checks/open-bugs/tests/own-folder-backup-entry-per-file`, which is expected to fail.
+- **Cause.** The index, two maps of inodes, the names and the changes were all in memory.
+- **Fix.** The index is on the disk, and changes are journalled as they are found. See [the entry](../backup-index-on-disk.md).
+- **Test.** `a_root_that_backs_up_many_files_keeps_to_its_memory`.

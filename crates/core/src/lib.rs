@@ -42,7 +42,7 @@ pub use placement::{Leases, Renewals};
 pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};
 pub use wire::Message;
-pub use wire::journal::{is_claim, is_lease, is_spending};
+pub use wire::journal::{is_claim, is_lease, is_spending, without_progress};
 
 /// In a run that may never end, losses that are this far apart don't add up.
 const STEADY_TIME: Time = Time::from_secs(600);

@@ -2,38 +2,17 @@
 //!
 //! One that gives false, or nothing, may yet have taken effect, if its first answer was lost.
 
+use crate::answers::element;
 use crate::bucket::Request;
 use crate::error::{ErrorKind, Result};
-use crate::object::{Head, Metadata, Object};
-use crate::upload::{Upload, content_type};
+use crate::object::{Head, Object};
+use crate::upload::Upload;
 use bytes::Bytes;
-use futures::{Stream, stream};
-use http::header::{CONTENT_TYPE, ETAG, IF_MATCH, IF_NONE_MATCH};
+use futures::stream;
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{Method, Response};
-use std::io;
 
 impl Object {
-    /// `old` is `None` if there was no such object. `body` gives `len` bytes, anew for each try. Gives the new ETag.
-    pub async fn replace<S>(
-        &self,
-        old: Option<&Head>,
-        metadata: &Metadata,
-        len: u64,
-        body: impl Fn() -> S,
-    ) -> Result<Option<String>>
-    where
-        S: Stream<Item = io::Result<Bytes>> + Send + 'static,
-    {
-        let mut headers = condition(old);
-        headers.push((CONTENT_TYPE.to_string(), content_type(self.key()).into()));
-        headers.extend(metadata.iter().map(|(name, value)| (format!("x-amz-meta-{name}"), value.clone())));
-        headers.extend(self.bucket.settings.encryption.iter().map(|(name, value)| (name.to_string(), value.clone())));
-        let request = Request { method: Method::PUT, key: self.key(), query: &[], headers };
-        let answer = self.bucket.send_with(request, len, body).await;
-        let etag = answer.as_ref().ok().and_then(|it| Some(it.headers().get(ETAG)?.to_str().ok()?.to_owned()));
-        Ok(self.was_unchanged("write", answer)?.then(|| etag.unwrap_or_default()))
-    }
-
     pub async fn remove_if_unchanged(&self, old: &Head) -> Result<()> {
         self.remove_noting_doubt(old, || {}).await
     }
@@ -56,14 +35,17 @@ impl Object {
 }
 
 impl Upload {
-    /// Completes an upload of one part, which has this ETag.
-    pub async fn replace(&self, old: Option<&Head>, etag: &str) -> Result<bool> {
+    /// Completes an upload of one part, which has this ETag. `old` is `None` if there was no such object. Gives the
+    /// object's ETag, which is empty if the store names none.
+    pub async fn replace(&self, old: Option<&Head>, etag: &str) -> Result<Option<String>> {
         let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", quick_xml::escape::escape(etag));
         let body = Bytes::from(format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"));
         let (object, query) = (&self.object, &[("uploadId", &*self.id)]);
         let request = Request { method: Method::POST, key: object.key(), query, headers: condition(old) };
         let answer = object.bucket.send_with(request, body.len() as u64, || stream::iter([Ok(body.clone())])).await;
-        object.was_unchanged("write", answer)
+        let text = answer.as_ref().map(|it| String::from_utf8_lossy(it.body()).into_owned()).unwrap_or_default();
+        let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
+        Ok(object.was_unchanged("write", answer)?.then(|| etag.unwrap_or_default().into()))
     }
 }
 

@@ -297,7 +297,7 @@ fn no_etag() -> Error {
     Error::other("the server gives no ETag for a part")
 }
 
-pub(crate) fn content_type(key: &str) -> &'static str {
+fn content_type(key: &str) -> &'static str {
     // Players of HLS go by the registered types, and the library's table has older ones.
     match key.rsplit_once('.') {
         Some((_, "ts")) => "video/mp2t",

@@ -223,6 +223,11 @@ impl Claims {
         })
     }
 
+    /// Whether something else has taken the path, which asking doesn't count as a clash.
+    pub fn has_other_owner(&self, path: &Path, owner: u64) -> Result<bool> {
+        Ok(self.owners.get(key(path))?.is_some_and(|known| known != owner && known > FOLDER))
+    }
+
     /// In doubt, it is.
     pub fn is_owned(&self, path: &Path) -> bool {
         !matches!(self.owners.get(key(path)), Ok(None))

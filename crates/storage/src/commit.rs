@@ -4,7 +4,7 @@ use crate::encoding::decode;
 use crate::error::{Result, fail};
 use crate::footprint;
 use crate::journal::{Entry, OpenSink, Summary};
-use crate::own_folder::back_up;
+use crate::own_folder::{back_up, remove_unused_packs};
 use crate::remote;
 use crate::root::Root;
 use crate::sinks::{Kind, Route, SharedSink, SinkState, Sinks};
@@ -13,9 +13,12 @@ use crate::syncs::{Syncs, map_shares};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// Work on this many whole files is worth a thread.
 const SHARE_SINKS_MIN: usize = 8;
+/// How long a root looks for the object of an upload that has gone, which the last root may have been completing.
+const LAST_COMPLETION_WAIT: Duration = Duration::from_secs(20);
 
 pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<()> {
     let mut newest = BTreeMap::<u64, SinkState>::new();
@@ -93,6 +96,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     // Once an output is reported, anyone may take it away, and only the journal can say that it was there.
     if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout)) {
         root.journal.sync()?;
+        remove_unused_packs(root);
     }
     others.iter().chain(&uploads).for_each(|(sink, state)| sink.lock().tidy(state));
     map_shares(&files, SHARE_SINKS_MIN, |share| {
@@ -117,7 +121,7 @@ pub fn revoke_if_lost(root: &Root, summary: &mut Summary, last_acks: &[SinkState
     let mut lost = None;
     for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
         let completion = remote::Completion::new(&sink.acknowledged)?;
-        match completion.check_unfinished(root, &sink.published, &sink.acknowledged) {
+        match completion.check_unfinished(root, &sink.published, &sink.acknowledged, LAST_COMPLETION_WAIT) {
             Err(Fault::StaleState) => lost = Some(sink.acknowledged.name()),
             checked => checked?,
         }

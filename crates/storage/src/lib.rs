@@ -24,6 +24,7 @@ mod opening;
 mod own_folder;
 mod prefix;
 mod quota;
+mod reinstating;
 mod remote;
 mod rivals;
 mod root;

@@ -7,6 +7,7 @@ use crate::folder::{Folder, JOURNAL};
 use crate::journal::{self, Entry, Journal, Summary};
 use crate::lost_disks::LostDisks;
 use crate::own_folder::{self, moved};
+use crate::reinstating::{Revocation, WithoutProgress};
 use crate::remote::Fact;
 use crate::remote::{Audited, Mirror};
 use crate::root::{LostBase, Root};
@@ -34,6 +35,7 @@ pub(crate) struct Recalled {
     untidy: Vec<SinkState>,
     /// What the engine's last record was committed with.
     last_acks: Vec<SinkState>,
+    revocation: Revocation,
 }
 
 impl Store {
@@ -41,9 +43,10 @@ impl Store {
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
         let mut records = Vec::new();
-        let (store, run) = Self::open_if(dir, observer, PipeReader::default(), &|| Ok(()), &mut |record| {
-            records.push(record.to_vec())
-        })?;
+        let (store, run) =
+            Self::open_if(dir, observer, PipeReader::default(), &|| Ok(()), &|_| Some(Vec::new()), &mut |record| {
+                records.push(record.to_vec())
+            })?;
         Ok((store, Recovered { run, records }))
     }
 
@@ -55,6 +58,7 @@ impl Store {
         observer: Observer,
         reader: PipeReader,
         may_take_over: MayTakeOver,
+        without_progress: WithoutProgress,
         take_record: TakeRecord,
     ) -> Result<(Arc<Self>, Vec<u8>), Error> {
         let mut audited = None;
@@ -79,7 +83,7 @@ impl Store {
         run.root.journal.sync()?;
         own_folder::restore(&run.root)?;
         let (_, audited) = audited.filter(|(run_id, _)| *run_id == run.root.run_id).unwrap_or_default();
-        run.carry_on(audited).map_err(Error::Run)?;
+        run.carry_on(audited, without_progress).map_err(Error::Run)?;
         Ok(run.into_store(take_record)?)
     }
 
@@ -139,11 +143,12 @@ impl Recalled {
         let (mut untidy, mut areas, mut last_acks) = (Vec::new(), Vec::new(), Vec::new());
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
         let (mut stored_bytes, mut placed, mut has_read_login) = (0, BTreeMap::new(), false);
-        let (journal, header, mut summary) = Journal::open(&folder, |entry| match entry {
+        let mut revocation = Revocation::default();
+        let mut recall = |entry: &Entry, last_acks: &mut Vec<SinkState>| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
             Entry::Commit { record: [], .. } => {}
-            Entry::Commit { acks, .. } => (last_acks, untidy) = (acks.clone(), Vec::new()),
+            Entry::Commit { acks, .. } => (*last_acks, untidy) = (acks.clone(), Vec::new()),
             Entry::Settled(state) => {
                 sinks.settle(state);
                 placed.remove(&state.id);
@@ -163,6 +168,10 @@ impl Recalled {
                 has_read_login |= matches!(entry, Entry::Remote(Fact::Downloaded { is_whole: false, .. }));
                 identities.recall(entry)
             }
+        };
+        let (journal, header, mut summary) = Journal::open(&folder, |entry| {
+            revocation.recall(entry, &last_acks);
+            recall(entry, &mut last_acks);
         })?;
         summary.sinks.values_mut().for_each(|sink| sink.staging = path_bytes(&moved(&sink.staging)).into());
         folder.quota.set_allowance(stored_bytes);
@@ -171,11 +180,11 @@ impl Recalled {
         root.placed = placed;
         root.confidential = Confidential::recalled(summary.secrets.take(), has_read_login);
         (*root.identities.lock(), *root.sinks.lock(), *root.closed_folders.lock()) = (identities, sinks, closed);
-        Ok(Self { root, summary, run: header.run, untidy, last_acks })
+        Ok(Self { root, summary, run: header.run, untidy, last_acks, revocation })
     }
 
     /// What is acknowledged appears even if a changed source then refuses the run, since no other root is left to show it.
-    fn carry_on(&mut self, [outputs, sources]: [Audited; 2]) -> Result<()> {
+    fn carry_on(&mut self, [outputs, sources]: [Audited; 2], without_progress: WithoutProgress) -> Result<()> {
         self.check_working_directory()?;
         footprint::check_outputs_after(&self.root, outputs)?;
         let lost = LostDisks::find(&self.root, &self.summary)?;
@@ -183,7 +192,9 @@ impl Recalled {
         self.summary.sinks.values().try_for_each(|sink| rolling::check_on_resume(&self.root, sink, &lost))?;
         footprint::recall_written(&self.root)?;
         unsaved::save_staged_again(&self.root, self.summary.sinks.values())?;
-        commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
+        if !self.revocation.undo_if_whole(&self.root, &mut self.summary, without_progress)? {
+            commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
+        }
         let root = &self.root;
         let printing = printed_part(&root.folder.path, &self.summary)?;
         if let Some((state, printed)) = printing {

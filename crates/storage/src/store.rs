@@ -218,6 +218,7 @@ impl Store {
     ) -> Result<(), Fault> {
         let root = self.root()?;
         root.folder.quota.while_freeing(|| {
+            crate::reinstating::note_trim(root)?;
             self.append(record, true)?;
             for (key, state) in sources.filter(|_| root.keeps_records) {
                 let offset = crate::encoding::decode(state)?;
@@ -288,7 +289,9 @@ impl Store {
     /// Replaces all earlier records by these, in one step.
     pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<(), Fault> {
         let root = self.root()?;
-        root.folder.quota.while_freeing(|| if root.keeps_records { root.journal.compact(snapshot) } else { Ok(()) })
+        let backup = root.backup.lock();
+        let compact = || root.journal.compact(snapshot, backup.as_ref().map_or(Ok(None), |backup| backup.snapshot())?);
+        root.folder.quota.while_freeing(|| if root.keeps_records { compact() } else { Ok(()) })
     }
 
     /// Does all that could still fail a run that has succeeded, and leaves the store open.

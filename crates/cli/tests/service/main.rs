@@ -21,6 +21,7 @@ mod moving;
 mod object_storage;
 mod old_backups;
 mod old_runs;
+mod own_folder;
 mod own_network;
 mod page;
 #[path = "../places/mod.rs"]

@@ -42,6 +42,21 @@ pub fn is_lease(record: &[u8]) -> bool {
     !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_))))
 }
 
+/// What must stay of a record if the run goes back to before it. `None` if it can't, since a claimed command may have run.
+pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
+    let mut kept = Vec::new();
+    for entry in decode(record) {
+        match entry.ok()? {
+            Entry::Claim(_) | Entry::Unfinished(..) => return None,
+            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) => {}
+            lasting @ (Entry::Orphans(_) | Entry::Image { .. } | Entry::Spent(_) | Entry::Request(_)) => {
+                kept.push(lasting)
+            }
+        }
+    }
+    Some(encode(kept))
+}
+
 pub(crate) fn encode(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
     let add = |record, entry| postcard::to_extend(&entry, record).expect("an entry always encodes");
     entries.into_iter().fold(Vec::new(), add)

@@ -262,7 +262,14 @@ impl Successor {
         let started = Instant::now();
         let opened = match only_ends {
             true => Store::open_to_end(&state, observer, &is_our_term, take_record),
-            false => Store::open_if(&state, observer, pipe_reader, &is_our_term, take_record),
+            false => Store::open_if(
+                &state,
+                observer,
+                pipe_reader,
+                &is_our_term,
+                &offshoot_core::without_progress,
+                take_record,
+            ),
         };
         // A run that is cancelled by now starts only its `finally`.
         let may_wait = || match timeout.is_some_and(|timeout| started.elapsed() > timeout) {

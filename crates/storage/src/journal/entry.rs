@@ -81,7 +81,7 @@ pub enum Entry<'a> {
     },
     /// The earliest change time among the files of the next [`Entry::Written`]. Kept in the ledger.
     WrittenSince(i64),
-    /// What has changed in the run's own folder. Kept in the ledger.
+    /// What has changed in the run's own folder. Kept in the ledger, unless a compaction gives the whole backup instead.
     BackedUp(crate::own_folder::Changes),
     /// The run has succeeded, so the sinks that have nothing acknowledged belonged to attempts that were given up.
     Succeeded,

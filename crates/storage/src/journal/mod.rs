@@ -9,6 +9,7 @@ mod log;
 use crate::encoding::{decode, encode};
 use crate::error::{Context, Result, fail, found};
 use crate::folder::{Folder, JOURNAL, LEDGER, NEXT_JOURNAL};
+use crate::own_folder::Changes;
 use crate::sinks::{Kind, SinkState};
 pub use entry::{Entry, Header, OpenSink, Summary};
 pub use log::Log;
@@ -62,13 +63,15 @@ impl Journal {
         self.logs.read().journal.is_displaced()
     }
 
-    pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<()> {
-        self.compact_and_revise(snapshot, |_| {})
+    /// `backup` takes the place of the journal's own changes to that.
+    pub fn compact(&self, snapshot: impl IntoIterator<Item: AsRef<[u8]>>, backup: Option<Changes>) -> Result<()> {
+        self.compact_and_revise(snapshot, backup, |_| {})
     }
 
-    fn compact_and_revise(
+    pub fn compact_and_revise(
         &self,
         snapshot: impl IntoIterator<Item: AsRef<[u8]>>,
+        backup: Option<Changes>,
         revise: impl FnOnce(&mut Summary),
     ) -> Result<()> {
         let logs = &mut *self.logs.write();
@@ -91,6 +94,7 @@ impl Journal {
                     let recent = stored.iter().position(|state| state.id == sink).and_then(|at| stored.remove(at));
                     if recent.is_some() { Ok(()) } else { ledger.append(payload) }
                 }
+                Entry::BackedUp(_) if backup.is_some() => Ok(()),
                 _ if entry.belongs_in_ledger() => ledger.append(payload),
                 _ => Ok(()),
             }
@@ -105,6 +109,7 @@ impl Journal {
         summary
             .into_entries()
             .chain(stored.into_iter().map(Entry::Settled))
+            .chain(backup.map(Entry::BackedUp))
             .try_for_each(|entry| next.append(&encode(&entry)))?;
         snapshot.into_iter().try_for_each(|record| next.append(&encode(&Entry::Record(record.as_ref()))))?;
         logs.journal = next.replace(&logs.journal)?;
@@ -127,7 +132,7 @@ impl crate::Store {
                 revise_run(&mut header.run);
             }
         };
-        let compact = || root.journal.compact_and_revise([last_record], revise);
+        let compact = || root.journal.compact_and_revise([last_record], None, revise);
         if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
     }
 }

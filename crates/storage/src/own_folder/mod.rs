@@ -6,6 +6,7 @@
 //! usual way. The upload's files aren't backed up, since the service unpacks those again.
 
 mod backup;
+mod changes;
 mod index;
 mod moving;
 mod outputs;
@@ -13,8 +14,8 @@ mod packs;
 mod restore;
 pub mod shared_paths;
 
-pub use backup::{Backup, back_up};
-pub use index::{Changes, Content, Item};
+pub use backup::{Backup, back_up, remove_unused_packs};
+pub use changes::{Changes, Content, Item};
 pub use moving::{move_own_folder, moved, portable};
 pub use outputs::BackedUpOutputs;
 pub use restore::restore;

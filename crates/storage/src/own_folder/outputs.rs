@@ -1,6 +1,7 @@
 //! Reads a run's finished outputs from its backup, on any machine.
 
-use super::index::{Content, Index, Item};
+use super::changes::{Content, Item};
+use super::index::{Index, Order};
 use super::moving::within;
 use super::packs::{self, PackReader};
 use crate::error::{Error, Result, fail};
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_s3::Object;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Component, Path, PathBuf};
 
 /// As on Linux.
@@ -34,6 +35,8 @@ impl BackedUpOutputs {
         let Some(copy) = copy else { return Ok(None) };
         let Some((header, _)) = journal::read_if_begun(copy.path(), |_| {})? else { return Ok(None) };
         let Some(index) = Index::read(copy.path())? else { return Ok(None) };
+        let mut all = BTreeMap::new();
+        index.visit(Order::OutermostFirst, |name, item| Ok(_ = all.insert(name, item)))?;
         let (base, mut elsewhere) = (path_from_bytes(&header.base), 0);
         // Whether each output is finished, by its real path.
         let mut outputs = HashMap::<PathBuf, bool>::new();
@@ -41,15 +44,15 @@ impl BackedUpOutputs {
         let sparing = status::OutputStatus::sparing_places(copy.path())?;
         for output in status::outputs(copy.path())?.into_iter().filter(|output| !output.is_stdout) {
             let is_local = !Location::is_object(output.path.as_bytes());
-            let Some(name) = real_name(&index, &output.place, LINKS_MAX).filter(|_| is_local) else {
+            let Some(name) = real_name(&all, &output.place, LINKS_MAX).filter(|_| is_local) else {
                 elsewhere += usize::from(output.complete);
                 continue;
             };
             tops.insert(name.clone(), sparing.contains(&output.place));
             let is_partly_shown = is_at_rest && output.is_partly_shown;
-            if let Some(Item { content: Content::File(file), .. }) = index.items.get(&name)
+            if let Some(Item { content: Content::File(file), .. }) = all.get(&name)
                 && !output.rolls
-                && let order = index.len_of(*file).cmp(&output.acknowledged_bytes)
+                && let order = index.len_of(*file)?.cmp(&output.acknowledged_bytes)
                 && (output.complete && order.is_ne() || is_partly_shown && order.is_lt())
             {
                 lacks(&name)?;
@@ -62,10 +65,10 @@ impl BackedUpOutputs {
         let is_finished = |name: &Path| name.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
         let written = status::written_paths(copy.path())?;
         let finished = written.iter().filter_map(|path| within(&base, path)).filter(|name| is_finished(name));
-        finished.clone().find(|name| !index.items.contains_key(*name)).map_or(Ok(()), lacks)?;
+        finished.clone().find(|name| !all.contains_key(*name)).map_or(Ok(()), lacks)?;
         // The journal doesn't list these yet, but the backup has no files besides the run's own.
         let staging_mark = format!(".offshoot-{:016x}", header.run_id);
-        let rolled = index.items.iter().filter(|(name, item)| {
+        let rolled = all.iter().filter(|(name, item)| {
             matches!(item.content, Content::File(_))
                 && name.ancestors().any(|above| rolling.contains(above))
                 && !name.to_string_lossy().contains(&staging_mark)
@@ -75,10 +78,12 @@ impl BackedUpOutputs {
         let is_wanted = |name: &Path| is_finished(name) && (wanted.contains(name) || outputs.contains_key(name));
 
         let (mut items, mut files, mut extents) = (Vec::new(), HashSet::new(), Vec::new());
-        for (name, item) in index.items.iter().filter(|(name, _)| is_wanted(name)) {
+        for (name, item) in all.iter().filter(|(name, _)| is_wanted(name)) {
             let file = if let Content::File(file) = item.content { Some(file) } else { None };
-            extents.extend(file.filter(|file| files.insert(*file)).into_iter().flat_map(|file| index.extents(file)));
-            items.push((name.clone(), item.clone(), file.map_or(0, |file| index.len_of(file))));
+            if let Some(file) = file.filter(|file| files.insert(*file)) {
+                extents.extend(index.extents(file)?);
+            }
+            items.push((name.clone(), item.clone(), file.map_or(Ok(0), |file| index.len_of(file))?));
         }
         let mut packs = PackReader::new(packs_of(state)?, extents.into());
         let bodies = Box::new(std::iter::from_fn(move || packs.read().map_err(Error::from).transpose()));
@@ -95,7 +100,7 @@ fn lacks(name: &Path) -> Result<()> {
 }
 
 /// Where a path leads through the folder's links. `None` if that is outside it.
-fn real_name(index: &Index, path: &Path, links_left: usize) -> Option<PathBuf> {
+fn real_name(items: &BTreeMap<PathBuf, Item>, path: &Path, links_left: usize) -> Option<PathBuf> {
     let (mut real, mut parts) = (PathBuf::new(), path.components());
     while let Some(part) = parts.next() {
         match part {
@@ -104,9 +109,9 @@ fn real_name(index: &Index, path: &Path, links_left: usize) -> Option<PathBuf> {
             Component::ParentDir if real.pop() => {}
             _ => return None,
         }
-        if let Some(Item { content: Content::Link(target), .. }) = index.items.get(&real) {
+        if let Some(Item { content: Content::Link(target), .. }) = items.get(&real) {
             let through = real.with_file_name(path_from_bytes(target)).join(parts.as_path());
-            return real_name(index, &through, links_left.checked_sub(1)?);
+            return real_name(items, &through, links_left.checked_sub(1)?);
         }
     }
     Some(real)

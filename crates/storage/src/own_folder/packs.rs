@@ -2,6 +2,7 @@
 
 use crate::error::{Result, fail};
 use bytes::Bytes;
+use futures::FutureExt;
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Object, Task, wait};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,10 @@ impl Extent {
         self.hash == hash(bytes)
     }
 
+    pub fn pack(&self) -> Option<u64> {
+        self.pack
+    }
+
     pub fn is_hole(&self) -> bool {
         self.pack.is_none()
     }
@@ -39,6 +44,12 @@ fn hash(bytes: &[u8]) -> [u8; 16] {
 
 fn object(folder: &Object, pack: u64) -> Result<Object> {
     Ok(folder.below(&format!("{pack:016x}"))?)
+}
+
+/// One that stays only takes up room, so no failure is reported.
+pub fn remove(folder: &Object, packs: Vec<u64>) {
+    let objects = packs.into_iter().filter_map(|pack| object(folder, pack).ok());
+    _ = wait(folder.remove_all(objects).map(Ok::<(), offshoot_s3::Error>));
 }
 
 pub struct PackWriter {

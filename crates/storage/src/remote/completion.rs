@@ -9,8 +9,9 @@ use crate::footprint::{Paths, replaced};
 use crate::misses::Addition;
 use crate::prefix::Prefix;
 use crate::root::Root;
-use crate::sinks::{Publisher, SinkState};
+use crate::sinks::{Publisher, Repeats, SinkState};
 use crate::syncs::Syncs;
+use crate::table::Table;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{ErrorKind, Head, Object, Server, Upload};
@@ -24,8 +25,6 @@ use std::time::{Duration, Instant};
 
 /// How much of an object is in memory while it is compared.
 const COMPARED_BYTES_MAX: u64 = 512 << 10;
-/// How long a root looks for the object of an upload that has gone, which the last root may have been completing.
-const LAST_COMPLETION_WAIT: Duration = Duration::from_secs(20);
 /// Each takes a thread.
 const SINKS_AT_ONCE_MAX: usize = 32;
 
@@ -38,7 +37,7 @@ impl Completion {
         Ok(Self { target: Object::parse(&state.path)? })
     }
 
-    /// Works on many at once, and then gives their batch to `after`.
+    /// Works on many at once, and then gives their batch to `after`. The uploads of repeats are left to the sweep.
     fn for_each(
         &self,
         root: &Root,
@@ -46,24 +45,29 @@ impl Completion {
         work: impl AsyncFn(&Staged) -> Result<()>,
         after: impl Fn(&[Staged]) -> Result<()>,
     ) -> Result<()> {
-        let mut seen = 0;
+        let (mut seen, repeats) = (0, Repeats::of(root, to)?);
         to.uploads.visit(
             |place| batch::read(root, &place),
             &self.target,
             from.files(),
             |batch| {
                 seen += batch.len() as u64;
-                let work = stream::iter(batch).map(|staged| work(staged));
-                wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(batch))
+                let mut new = Vec::new();
+                for staged in batch {
+                    new.extend((!repeats.contains(root, staged.index)?).then(|| staged.clone()));
+                }
+                let work = stream::iter(&new).map(|staged| work(staged));
+                wait(work.buffer_unordered(REQUESTS_MAX).try_collect()).and_then(|()| after(&new))
             },
         )?;
         // A state leaves out what was published when it was made.
         if from.files() + seen < to.boundaries / 2 { Err(Fault::StaleState) } else { Ok(()) }
     }
 
-    /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it.
-    pub fn check_unfinished(&self, root: &Root, from: &SinkState, to: &SinkState) -> Result<()> {
-        let (is_whole, patience_end) = (AtomicBool::new(true), Instant::now() + LAST_COMPLETION_WAIT);
+    /// Looks at a commit that an earlier root left unfinished. Its state is stale if the store has lost any of it. The
+    /// object of an upload that has gone is looked for until `patience` ends.
+    pub fn check_unfinished(&self, root: &Root, from: &SinkState, to: &SinkState, patience: Duration) -> Result<()> {
+        let (is_whole, patience_end) = (AtomicBool::new(true), Instant::now() + patience);
         // Earlier releases noted no sightings, and nor does a root that may not read. Then only the clocks can tell.
         let has_looked = is_noted(root, looking(to, true))? && !is_noted(root, looking(to, false))?;
         let is_of_a_rival = |head: &Head, staged: &Staged| {
@@ -153,12 +157,18 @@ impl Publisher for Completion {
     }
 
     fn prepare(&mut self, root: &Root, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        let claimed = Mutex::new(Table::new(&root.folder.path));
         let prepare = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else {
                 return unlisted::check_key(root, &self.target.with_key(&staged.key)?, true).await;
             };
             let (object, name) = (upload.object.clone(), upload.object.to_string());
             keeping::check_unread(root, &name)?;
+            let is_taken = root.claims.lock().has_other_owner(Path::new(&name), owner(to, staged))?;
+            if is_taken && (claimed.lock().get(saving(to, staged))?.is_some() || is_noted(root, saving(to, staged))?) {
+                return Repeats::of(root, to)?.note(root, staged.index);
+            }
+            claimed.lock().insert(saving(to, staged), 0);
             keeping::claim(root, &name, |claims, path| claims.write(path, owner(to, staged)))?;
             root.misses.check_write(Path::new(&name), to.id)?;
             stragglers::check_name(root, &object)?;
@@ -176,17 +186,20 @@ impl Publisher for Completion {
             Some(upload) => publish_once(root, staged, upload).await.map(|()| root.leftovers.note_published()),
             None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.metadata()).await?),
         };
-        let note = |batch: &[Staged]| {
+        let note_written = |batch: &[Staged]| {
             let mut written = Paths::default();
             for staged in batch {
                 if let Some(upload) = staged.upload(&self.target)? {
+                    if upload.object.key() != self.target.key() {
+                        note(root, saving(to, staged))?;
+                    }
                     offers::remove(root, self.target.bucket(), staged);
                     written.push(Path::new(&upload.object.to_string()), owner(to, staged));
                 }
             }
             if written.is_empty() { Ok(()) } else { Fact::Written(written).note(root) }
         };
-        self.for_each(root, (from, to), publish, note).or_else(|fault| self.explain(fault))
+        self.for_each(root, (from, to), publish, note_written).or_else(|fault| self.explain(fault))
     }
 
     fn tidy(&mut self, _from: &SinkState, _to: &SinkState) {}
@@ -210,6 +223,11 @@ fn looking(sink: &SinkState, could: bool) -> u64 {
 /// Names the fact that a commit has seen another run's object, and means to replace it.
 fn sighting(head: &Head) -> u64 {
     key_of(&("seen", stamp_of(&head.metadata)))
+}
+
+/// Names the fact that a sink of files has put these bytes under this key.
+fn saving(sink: &SinkState, staged: &Staged) -> u64 {
+    key_of(&("saved", sink.id, &staged.key, staged.content))
 }
 
 fn owner(sink: &SinkState, staged: &Staged) -> u64 {
@@ -297,7 +315,8 @@ pub fn check_given_again(root: &Root, stranded: &str) -> Result<()> {
 fn in_doubt<T>(object: &str, how: &str) -> Result<T> {
     Err(Fault::Diverged(format!(
         "`{object}` may have appeared as an earlier root ended, and been taken away: the store has neither it nor its \
-         upload. The step that then ran again {how}, so the outputs could be of two attempts"
+         upload. The step that then ran again {how}, so the outputs could be of two attempts. If the store was only \
+         slow, `resume` once the object is there"
     )))
 }
 

@@ -1,8 +1,8 @@
 //! Shows a rolling sink's files in a bucket. An object's stamp holds its index.
 //!
-//! Each write is on the condition that the object is still the one that was looked at. That goes by its ETag, which a
-//! later version with the same bytes shares. So a version is also a multipart upload, which can be completed only once.
-//! A root begins it before it asks whether the run is still its own, and a new root aborts those that it finds.
+//! Each write is on the condition that the object is still the one that was looked at. But a removed object is absent
+//! again, and a later version with the same bytes has the same ETag. So each is also a multipart upload. A root begins it
+//! before it asks whether the run is still its own, and a new root aborts those of the commit that it inherits.
 
 use super::metadata::{describe, numbered_stamp, place_in_stream, run_of, stamp_of};
 use super::{Fact, at_once, keeping, roll_call, stragglers, unlisted, wait};
@@ -19,7 +19,7 @@ use offshoot_s3::{ErrorKind, Head, Object};
 use offshoot_treatment::Fault;
 use offshoot_web::patience::OUTAGE_MAX;
 use parking_lot::Mutex;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -34,8 +34,6 @@ pub struct BucketOutlet {
     /// A tree's folder, or the one object.
     target: Object,
     is_tree: bool,
-    /// The keys to which no earlier root has an upload left.
-    fenced: Mutex<HashSet<String>>,
     /// Of retained objects that this root has put, by their indexes. Others are read back before they are removed.
     etags: Mutex<HashMap<u64, String>>,
 }
@@ -43,7 +41,7 @@ pub struct BucketOutlet {
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self { sink, target, is_tree, fenced: Mutex::default(), etags: Mutex::default() })
+        Ok(Self { sink, target, is_tree, etags: Mutex::default() })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {
@@ -88,9 +86,6 @@ impl BucketOutlet {
         let object = self.object(record)?;
         // A retained file claims nothing, so a later one of its commit may have taken its name, as for a folder.
         root.claims.lock().check_writable(&self.place(record)?, self.sink)?;
-        if record.is_version() && root.incarnation > 1 && self.fenced.lock().insert(object.key().into()) {
-            wait(abort_uploads_to(&object))?;
-        }
         for _ in 0..TRIES_MAX {
             let old = wait(async { Ok(object.head_or_reason().await?) })?;
             let gives_way = old.as_ref().map_or(Ok(true), |old| wait(self.gives_way(root, record, &object, old)))?;
@@ -118,7 +113,9 @@ impl BucketOutlet {
             let part = wait(super::download::fetch_version(&object, head.etag.clone(), Some(head.len), range))?;
             Ok(part.map(|(_, data)| data.into()).unwrap_or_default())
         };
-        if etag.is_some() && etag == head.etag || Checkpoints::default().holds(record.body, read)? {
+        if etag.is_some_and(|etag| !etag.is_empty() && head.etag.is_some() && head.has_etag(Some(&etag)))
+            || Checkpoints::default().holds(record.body, read)?
+        {
             stragglers::remove(root, &object, &head)?;
         }
         Ok(())
@@ -135,18 +132,10 @@ impl BucketOutlet {
     ) -> Result<bool> {
         let metadata = describe(&self.stamp(root, record), self.is_tree.then_some(&record.header));
         let (len, body) = (record.content_bytes(), || blocks(record.content(bodies)));
-        if !record.is_version() {
-            let Some(etag) = offshoot_s3::wait(object.replace(old, &metadata, len, body))? else { return Ok(false) };
-            let mut etags = self.etags.lock();
-            if etags.len() < ETAGS_MAX {
-                etags.insert(record.index, etag);
-            }
-            return Ok(true);
-        }
         let upload = wait(async { Ok(object.begin_upload(&metadata).await?) })?;
         let finish = || {
             let etag = match wait(async { Ok(upload.stream_part(0, len, body).await) })? {
-                Err(error) if error.kind == ErrorKind::UploadLost => return Ok(false),
+                Err(error) if error.kind == ErrorKind::UploadLost => return Ok(None),
                 sent => sent?,
             };
             match root.folder.ownership(OUTAGE_MAX) {
@@ -155,18 +144,12 @@ impl BucketOutlet {
             }
         };
         let outcome = finish();
-        if outcome != Ok(true) {
-            wait(upload.abort().map(Ok))?;
+        let Ok(Some(etag)) = outcome else { return wait(upload.abort().map(Ok)).and(outcome).map(|_| false) };
+        let mut etags = self.etags.lock();
+        if !record.is_version() && etags.len() < ETAGS_MAX {
+            etags.insert(record.index, etag);
         }
-        outcome
-    }
-}
-
-/// Keys that may not list uploads leave only the condition on the ETag.
-async fn abort_uploads_to(object: &Object) -> Result<()> {
-    match object.abort_uploads_starting(object.key(), |upload| upload.object.key() == object.key()).await {
-        Err(error) if error.kind != ErrorKind::Denied => Err(error.into()),
-        _ => Ok(()),
+        Ok(true)
     }
 }
 
@@ -199,6 +182,17 @@ impl Outlet for BucketOutlet {
 
     fn look(&self, root: &Root, record: &Record) -> Result<Option<Sight>> {
         Ok(offshoot_s3::wait(self.object(record)?.head_or_reason())?.map(|head| self.sight(root, &head)))
+    }
+
+    /// Keys that may not list uploads leave only the conditions.
+    fn take_away(&mut self, _root: &Root, records: &[Record]) -> Result<()> {
+        at_once(records, |record| {
+            let object = self.object(record)?;
+            match offshoot_s3::wait(object.abort_uploads_starting(object.key(), |it| it.object.key() == object.key())) {
+                Err(error) if error.kind != ErrorKind::Denied => Err(error.into()),
+                _ => Ok(()),
+            }
+        })
     }
 
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {

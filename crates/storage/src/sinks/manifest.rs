@@ -8,7 +8,8 @@ use crate::prefix::Prefix;
 use crate::staging::Staged;
 use bytes::Bytes;
 use offshoot_graph::FileHeader;
-use std::io::{BufReader, Read, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, BufReader, Read};
 
 pub struct Record {
     pub header: FileHeader,
@@ -20,6 +21,20 @@ pub struct Record {
 pub struct Place {
     pub log: Prefix,
     pub files: u64,
+}
+
+/// It has a position of its own, so that one visit can be made within another.
+struct Reader<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = (&offshoot_os::read_at(self.file, self.offset, buffer.len())?[..]).read(buffer)?;
+        self.offset += len as u64;
+        Ok(len)
+    }
 }
 
 pub fn encode_record(header: &Bytes, body: Prefix) -> Vec<u8> {
@@ -35,8 +50,7 @@ pub fn visit(
     end: u64,
     mut visit: impl FnMut(u64, Record) -> Result<bool>,
 ) -> Result<bool> {
-    let mut reader = BufReader::new(manifest.file()?);
-    reader.seek(SeekFrom::Start(place.log.len)).cant("read", &manifest.path)?;
+    let mut reader = BufReader::new(Reader { file: manifest.file()?, offset: place.log.len });
     let (mut length, mut fields) = ([0; 4], Vec::new());
     while place.log.len < end {
         reader.read_exact(&mut length).cant("read", &manifest.path)?;

@@ -67,7 +67,7 @@ impl Mode {
 #[derive(Clone, Copy)]
 pub struct Trial {
     /// Whether a rename reaches it from the staging folder.
-    is_direct: bool,
+    pub is_direct: bool,
     /// The permission bits that a new file may have there.
     allowed: u32,
     /// The group of a new file there, unless it gets an ACL too.

@@ -5,6 +5,7 @@ use super::blanks::Blanks;
 use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::{LastPlace, has_content};
+use super::repeats::{FirstFiles, Repeats};
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
@@ -219,8 +220,15 @@ impl Tree {
                 }
             })
         };
-        let mut plain = Vec::new();
+        let (mut plain, mut firsts) = (Vec::new(), None);
         let check = |index, record: Record| {
+            if root.claims.lock().has_other_owner(&self.layout.place(&record.header.path), self.layout.owner(index))?
+                && firsts
+                    .get_or_insert_with(|| FirstFiles::read(root, &self.manifest, to))
+                    .is_repeated_by(index, &record)?
+            {
+                return Repeats::of(root, to)?.note(root, index).map(|()| true);
+            }
             if let Some(spellings) = spellings.as_ref().filter(|_| record.header.kind != FileKind::Folder) {
                 spellings.add(&self.layout.dir, &record.header.path)?;
             }
@@ -352,10 +360,14 @@ impl Publisher for Tree {
         note_folder(root, &self.layout.dir)?;
         Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
         root.make_folder(&self.layout.dir)?;
+        let repeats = Repeats::of(root, to)?;
         let checked = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;
             let check = |index, record| {
-                self.layout.check_again(root, (index, reached), &record, &mut last, syncs).map(|()| true)
+                if !repeats.contains(root, index)? {
+                    self.layout.check_again(root, (index, reached), &record, &mut last, syncs)?;
+                }
+                Ok(true)
             };
             Ok(manifest.holds(to.log)? && manifest::visit(manifest, &mut place_of(from), to.log.len, check)?)
         })?;
@@ -365,6 +377,7 @@ impl Publisher for Tree {
     fn publish(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
         let (mut folders, mark) = (self.layout.folder_maker(), self.layout.staging.join(NAMING_MARK));
         let (reached, mark) = (NamingMark::read(&mark), NamingMark::at(&mark));
+        let repeats = Repeats::of(root, to)?;
         let published = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;
             if !manifest.holds(to.log)? {
@@ -376,7 +389,7 @@ impl Publisher for Tree {
                 |records: &[_]| self.layout.publish_all(root, (records, reached), (&mut folders, &mark), syncs);
             let mut records = Vec::new();
             manifest::visit(manifest, &mut place_of(from), to.log.len, |index, record| {
-                records.push((index, record));
+                records.extend((!repeats.contains(root, index)?).then_some((index, record)));
                 if records.len() == PREPARED_TOGETHER_MAX {
                     publish(&std::mem::take(&mut records))?;
                 }

@@ -17,7 +17,7 @@ const FILE_CLOCK_LAG_NS: i64 = 20_000_000;
 /// What `append` labels a file with that may still grow. A complete one has its length.
 pub const GROWING: u64 = u64::MAX;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Label {
     /// The sink, or the item of a sink, that writes the file.
     pub owner: u64,

@@ -234,10 +234,10 @@ pub fn assert_fails<T>(outcome: Result<T, impl std::fmt::Debug>, words: &str) {
 
 /// Removes what follows the first record from `start` on. Facts that a commit notes may come before it.
 pub fn cut_journal_after_record(state: &Path, start: usize) {
-    const FACT_TAG: u8 = 9;
+    const RECORD_TAGS: [u8; 2] = [2, 3];
     let journal = fs::read(state.join("journal")).unwrap();
     let end = start + 24 + u32::from_le_bytes(*journal[start..].first_chunk().unwrap()) as usize;
-    if journal[start + 24] == FACT_TAG {
+    if !RECORD_TAGS.contains(&journal[start + 24]) {
         return cut_journal_after_record(state, end);
     }
     fs::write(state.join("journal"), &journal[..end]).unwrap();

@@ -51,7 +51,43 @@ pub fn only_its_own_older_files_are_removed(base: &Path, place: &dyn Place) {
     ["c", "d", "e", "a"].into_iter().try_for_each(&mut add).unwrap();
     assert_eq!(place.names(), ["a", "b", "e", "other", "sibling"]);
     assert_fails(root.save("write", 10, &format!("{}/a", place.url()), &data(b"a")), "twice");
-    assert_fails(add("e"), "twice");
+    assert_fails(show(&root, &mut sink, &file("e", b"other")), "twice");
+}
+
+pub fn a_retained_file_may_come_again_with_its_bytes(base: &Path, place: &dyn Place) {
+    let root = Engine::create(base);
+    let mut sink = retaining(&root, place, "3", None);
+    let mut add = |names: &str| {
+        show(&root, &mut sink, &Vec::from_iter(names.split(' ').flat_map(|name| file(name, b"same")))).unwrap();
+        place.names()
+    };
+    assert_eq!(add("init a"), ["a", "init"]);
+    assert_eq!(add("init b"), ["a", "b", "init"]);
+    assert_eq!(add("c c"), ["b", "c"]);
+}
+
+pub fn a_saved_file_may_come_again_with_its_bytes(base: &Path, place: &dyn Place) {
+    let save = |root: &Engine, state: Option<&[u8]>, files: &[(&str, &str)]| {
+        let mut sink = root.start("write_files", 1, &[&place.url()], state)?;
+        sink.feed(&Vec::from_iter(files.iter().flat_map(|(name, body)| file(name, body.as_bytes()))))?;
+        if sink.0.save().is_none() {
+            sink.step(Input::Room, 64)?;
+        }
+        root.commit(&sink.state()).map(|()| sink.state())
+    };
+    let root = Engine::create(base);
+    let state = save(&root, None, &[("init", "same"), ("a", "a"), ("init", "same")]).unwrap();
+    let state = save(&root, Some(&state), &[("b", "b"), ("init", "same")]).unwrap();
+    drop(root);
+    let root = Engine::resume(base).0;
+    let start = fs::read(base.join("state/journal")).unwrap().len();
+    let state = save(&root, Some(&state), &[("init", "same"), ("c", "c")]).unwrap();
+    drop(root);
+    cut_journal_after_record(&base.join("state"), start);
+    let root = Engine::resume(base).0;
+    assert_eq!(place.names(), ["a", "b", "c", "init"]);
+    assert_fails(save(&root, Some(&state), &[("init", "else")]), "twice");
+    assert_eq!(place.get("init").unwrap(), "same");
 }
 
 pub fn an_old_state_never_takes_a_version_back(base: &Path, place: &dyn Place) {
@@ -202,6 +238,8 @@ pub const PROMISES: &[fn(&Path, &dyn Place)] = &[
     an_old_state_may_not_end_below_the_version_that_is_shown,
     what_an_earlier_root_has_read_is_not_replaced,
     only_its_own_older_files_are_removed,
+    a_retained_file_may_come_again_with_its_bytes,
+    a_saved_file_may_come_again_with_its_bytes,
     an_old_state_never_takes_a_version_back,
     a_run_stops_once_another_has_taken_its_file,
     a_list_never_names_a_missing_file,

@@ -103,6 +103,60 @@ fn a_commit_whose_upload_is_lost_before_its_completion_is_revoked() {
     });
 }
 
+/// Gives the engine's records after an object has turned up that the last root had given up on.
+fn records_after_a_slow_completion(meanwhile: impl FnOnce(&Engine), check: impl FnOnce(Vec<Vec<u8>>)) {
+    // The first completion is answered with an error, and takes effect at a look at `later`.
+    let (mut stamps, mut is_completing, mut is_there) = (Vec::<String>::new(), false, false);
+    let answer = move |request: &str, _| match request.split(' ').next()? {
+        _ if request.contains("/later") => {
+            is_there = true;
+            reply(404, "")
+        }
+        "POST" if request.contains("?uploads") => {
+            stamps.push(request.lines().find(|line| line.starts_with("x-amz-meta-offshoot-upload"))?.into());
+            upload_begins()
+        }
+        "POST" if !std::mem::replace(&mut is_completing, true) => error(403, "AccessDenied"),
+        "GET" if is_completing && (stamps.len() == 1 || is_there) => error(404, "NoSuchUpload"),
+        "GET" => parts(&[(1, "1")]),
+        "HEAD" if is_there => stamped(&stamps[0]),
+        "HEAD" => reply(404, ""),
+        _ => reply(200, ""),
+    };
+    with_script(answer, || {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        engine.store.append(b"before", false).unwrap();
+        assert_fails(engine.save("write", 1, "s3://test/a", &data(b"first")), "AccessDenied");
+        drop(engine);
+        let (engine, _) = Engine::resume(base.path());
+        engine.store.append(b"progress", false).unwrap();
+        meanwhile(&engine);
+        assert_fails(engine.save("write", 1, "s3://test/a", &data(b"other")), "of two attempts");
+        assert!(engine.read("read", &["s3://test/later"]).is_err());
+        drop(engine);
+        let records = Engine::resume(base.path()).1.records;
+        assert_eq!(Engine::resume(base.path()).1.records, records);
+        let is_saved =
+            outputs(&base.path().join("state")).unwrap().iter().any(|it| it.complete && it.path.ends_with("/a"));
+        assert_eq!(is_saved, records[1] == b"commit");
+        check(records);
+    });
+}
+
+#[test]
+fn a_revoked_commit_is_taken_up_again_when_its_object_turns_up() {
+    records_after_a_slow_completion(|_| {}, |records| assert_eq!(records, [b"before", b"commit"]));
+}
+
+#[test]
+fn a_revoked_commit_stays_so_once_another_output_has_been_acknowledged() {
+    let save_another = |engine: &Engine| engine.save("write", 2, "local", &data(b"other")).unwrap();
+    records_after_a_slow_completion(save_another, |records| {
+        assert_eq!(records, [&b"before"[..], b"progress", b"commit"])
+    });
+}
+
 #[test]
 fn a_sink_finds_a_lost_upload_itself_however_soon_it_ends() {
     let answer = |request: &str, _| match request.split(' ').next()? {

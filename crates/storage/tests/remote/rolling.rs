@@ -83,38 +83,102 @@ fn wait_while(holds: impl Fn() -> bool) {
     }
 }
 
-/// The successor's last version has the bytes, and so the ETag, that the paused root saw.
-#[test]
-#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
-fn a_root_that_stood_still_at_any_request_brings_no_version_back() {
+/// The test gets the relay's gate.
+fn with_gated_bucket(test: impl FnOnce(&Path)) {
     let gate = std::sync::LazyLock::new(|| tempdir().unwrap());
     let set_up = |server: &str| {
         vec![("AWS_ENDPOINT_URL", start_relay(server, gate.path())), ("GATE", gate.path().display().to_string())]
     };
-    with_bucket_behind(set_up, || {
-        let gate = std::path::PathBuf::from(std::env::var("GATE").unwrap());
-        for (number, request) in ["/now HTTP", "/now?uploads", "/now?partNumber", "/now?uploadId"].iter().enumerate() {
+    with_bucket_behind(set_up, || test(std::env::var("GATE").unwrap().as_ref()));
+}
+
+/// Runs `carry_on` while a commit stands still at a request, and then lets that commit end.
+fn while_held_at(gate: &Path, request: &str, commit: impl FnOnce() + Send, carry_on: impl FnOnce() + Send) {
+    std::fs::write(gate.join("hold"), request).unwrap();
+    std::thread::scope(|scope| {
+        let paused = scope.spawn(commit);
+        wait_while(|| !gate.join("held").exists() && !paused.is_finished());
+        let successor = scope.spawn(carry_on).join();
+        std::fs::remove_file(gate.join("held")).unwrap();
+        successor.unwrap();
+    });
+}
+
+const REQUESTS: [&str; 4] = [" HTTP", "?uploads", "?partNumber", "?uploadId"];
+
+/// The successor's last version has the bytes, and so the ETag, that the paused root saw.
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_root_that_stood_still_at_any_request_brings_no_version_back() {
+    with_gated_bucket(|gate| {
+        for (number, request) in REQUESTS.iter().enumerate() {
             let (base, place) = (tempdir().unwrap(), Prefix(format!("paused-{number}")));
             let state = format!("s3://test/paused-state-{number}");
             let old = Engine::create_at(state.as_ref(), base.path());
             let mut sink = publishing(&old, &place, None);
             show(&old, &mut sink, &version("up")).unwrap();
             sink.feed(&version("down")).unwrap();
-            std::fs::write(gate.join("hold"), request).unwrap();
             let down = sink.state();
-            std::thread::scope(|scope| {
-                let paused = scope.spawn(|| old.commit(&down));
-                wait_while(|| !gate.join("held").exists() && !paused.is_finished());
-                let carry_on = || {
-                    let new = Engine::resume_at(state.as_ref()).unwrap().0;
-                    assert_eq!(place.get("now").unwrap(), "down");
-                    show(&new, &mut publishing(&new, &place, Some(&down)), &version("up")).unwrap();
-                };
-                let successor = scope.spawn(carry_on).join();
-                std::fs::remove_file(gate.join("held")).unwrap();
-                successor.unwrap();
-            });
+            let carry_on = || {
+                let new = Engine::resume_at(state.as_ref()).unwrap().0;
+                assert_eq!(place.get("now").unwrap(), "down");
+                show(&new, &mut publishing(&new, &place, Some(&down)), &version("up")).unwrap();
+            };
+            while_held_at(gate, &format!("/now{request}"), || _ = old.commit(&down), carry_on);
             assert_eq!(place.get("now").unwrap(), "up", "at {request}");
         }
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_root_that_stood_still_at_any_request_brings_no_removed_file_back() {
+    with_gated_bucket(|gate| {
+        for (number, request) in REQUESTS.iter().enumerate() {
+            let (base, place) = (tempdir().unwrap(), Prefix(format!("returning-{number}")));
+            let state = format!("s3://test/returning-state-{number}");
+            let old = Engine::create_at(state.as_ref(), base.path());
+            let mut sink = retaining(&old, &place, "1", None);
+            sink.feed(&file("first", b"1")).unwrap();
+            let first = sink.state();
+            let carry_on = || {
+                let new = Engine::resume_at(state.as_ref()).unwrap().0;
+                show(&new, &mut retaining(&new, &place, "1", Some(&first)), &file("second", b"2")).unwrap();
+            };
+            while_held_at(gate, &format!("/first{request}"), || _ = old.commit(&first), carry_on);
+            assert_eq!(place.names(), ["second"], "at {request}");
+        }
+    });
+}
+
+/// The paused root waits for another run's lock on the file's name, with its version staged.
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_root_that_stands_still_at_a_local_file_neither_holds_its_successor_up_nor_puts_it_back() {
+    with_bucket(|| {
+        let (base, state) = (tempdir().unwrap(), Path::new("s3://test/standing-state"));
+        let (old, out) = (Engine::create_at(state, base.path()), base.path().join("out"));
+        let start = |root: &Engine, state: Option<&[u8]>| root.start("write_files", 1, &["out", "1"], state).unwrap();
+        let mut sink = start(&old, None);
+        show(&old, &mut sink, &file("zero", b"0")).unwrap();
+        sink.feed(&[file("first", b"1"), file("second", b"2")].concat()).unwrap();
+        let staged = sink.state();
+        std::fs::write(out.join("first"), "from before").unwrap();
+        let name = u16::from_le_bytes(*blake3::hash(b"\x05first").as_bytes().first_chunk().unwrap());
+        let rivals = offshoot_os::NameLock::try_take(&out, name, 0).unwrap();
+        std::thread::scope(|scope| {
+            let paused = scope.spawn(|| old.commit(&staged));
+            let is_staged = || staged_files(base.path()).iter().any(|path| path.ends_with("1"));
+            wait_while(|| !is_staged() && !paused.is_finished());
+            // Then the successor has no need of that name.
+            std::fs::remove_file(out.join("first")).unwrap();
+            let successor = scope.spawn(|| Engine::resume_at(state).map(drop));
+            wait_while(|| !out.join("second").exists() && !successor.is_finished());
+            assert!(!paused.is_finished());
+            drop(rivals);
+            assert!(paused.join().unwrap().is_err() && successor.join().unwrap().is_ok());
+        });
+        assert_eq!(files_below(&out), [out.join("second")]);
     });
 }

@@ -1,7 +1,8 @@
 //! Shows a rolling sink's files on a disk. A file's label holds its index.
 //!
-//! A root holds a lock from its look at a file until it has replaced or removed it, however long it stands still.
+//! A root looks at a file only once it has a [`Workplace`], and replaces or removes it by a rename from or to that.
 
+use super::workplace::Workplace;
 use super::{Outlet, Record, Sight, has_shown};
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, found};
@@ -32,6 +33,9 @@ pub struct DiskOutlet {
     is_tree: bool,
     /// Made when it is first needed.
     staging: Option<PathBuf>,
+    workplace: Option<Workplace>,
+    /// Whether a file has belonged on another mount, which no rename from the workplace reaches.
+    crosses_mounts: bool,
 }
 
 impl DiskOutlet {
@@ -41,7 +45,7 @@ impl DiskOutlet {
             None if is_tree => tree::locate_dir(root, state)?,
             None => root.check_is_no_descriptor(&state.path).and_then(|()| root.locate_output(&state.path))?,
         };
-        Ok(Self { first: state.first(), target, is_tree, staging: None })
+        Ok(Self { first: state.first(), target, is_tree, staging: None, workplace: None, crosses_mounts: false })
     }
 
     fn dir(&self) -> &Path {
@@ -61,8 +65,14 @@ impl DiskOutlet {
         Ok(self.staging.insert(staging).clone())
     }
 
-    fn lock(&mut self, root: &Root) -> Result<Option<LockedFile>> {
-        LockedFile::open(root, &self.staging(root)?.join(LOCK), Purpose::Staging, true)
+    /// A root that can be replaced takes no lock, since it could stand still with it, unless its workplace doesn't cover
+    /// all its files. It heeds one that is there.
+    fn enter(&mut self, root: &Root) -> Result<(Option<LockedFile>, Workplace)> {
+        let (staging, needs_lock) = (self.staging(root)?, self.crosses_mounts || !root.folder.is_mirrored());
+        let lock = LockedFile::open(root, &staging.join(LOCK), Purpose::Staging, needs_lock)?;
+        let known = self.workplace.take().filter(Workplace::is_there);
+        let workplace = known.map_or_else(|| Workplace::take(root, &staging, &self.target), Ok)?;
+        Ok((lock, self.workplace.insert(workplace).clone()))
     }
 
     /// What a record is to replace, or `None` if it or a later one is there. `named` is from the naming mark.
@@ -133,7 +143,7 @@ impl Outlet for DiskOutlet {
         Addition::note_if_missing(root, &path, self.first.id)?;
         let folders = Vec::from_iter(path.ancestors().skip(1).take_while(|folder| *folder != self.dir()));
         folders.into_iter().rev().try_for_each(|folder| is_folder(folder).map(drop))?;
-        root.route.lock().try_out(root, &staging, nearest_folder(&path)?)?;
+        self.crosses_mounts |= !root.route.lock().try_out(root, &staging, nearest_folder(&path)?)?.is_direct;
         match self.to_replace(root, record, 0)? {
             Some(Occupant::Foreign(old))
                 if offshoot_os::file_identity(&old).changed_ns < root.created_ns || Label::run_of(&path).is_ok() =>
@@ -175,11 +185,15 @@ impl Outlet for DiskOutlet {
         root.note_first_place(&self.first, &self.target)
     }
 
+    fn take_away(&mut self, root: &Root, _records: &[Record]) -> Result<()> {
+        self.enter(root).map(drop)
+    }
+
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()> {
-        let (_lock, staging) = (self.lock(root)?, self.staging(root)?);
+        let ((_lock, workplace), staging) = (self.enter(root)?, self.staging(root)?);
         let (mark, mut syncs, mut ready) = (staging.join(NAMING_MARK), Syncs::default(), Vec::new());
         let named = NamingMark::read(&mark);
-        let names = |record: &Record| Ok((staging.join(record.index.to_string()), self.place(record)?));
+        let names = |record: &Record| Ok((workplace.staged(record.index), self.place(record)?));
         let names = records.iter().map(names).collect::<Result<Vec<_>>>()?;
         root.make_folder(self.dir())?;
         for (record, (staged, path)) in records.iter().zip(&names) {
@@ -219,7 +233,7 @@ impl Outlet for DiskOutlet {
     }
 
     fn remove(&mut self, root: &Root, records: &[Record]) -> Result<()> {
-        let (_lock, staging, mut syncs) = (self.lock(root)?, self.staging(root)?, Syncs::default());
+        let ((_lock, workplace), staging, mut syncs) = (self.enter(root)?, self.staging(root)?, Syncs::default());
         for record in records {
             let Ok(path) = real_place(&self.target, &record.header.path) else { continue };
             let _name = lock_name(root, &path)?;
@@ -231,7 +245,7 @@ impl Outlet for DiskOutlet {
             if Label::read(root.run_id, &path).map_or(true, is_own)
                 && has_body(&path, &record.header, record.body) == Ok(true)
             {
-                found(fs::remove_file(&path)).cant("remove", &path)?;
+                found(workplace.remove_output(&path)).cant("remove", &path)?;
                 syncs.name(&path);
             }
         }

@@ -11,6 +11,7 @@ mod playlists;
 mod record;
 mod rivalry;
 mod shown;
+mod workplace;
 
 use super::{Kind, Publisher, SinkState, Stager, not_staged, out_of_order};
 use crate::encoding::key_of;
@@ -84,6 +85,9 @@ pub trait Outlet: Send + Sync {
     fn note_place(&self, _root: &Root) -> Result<()> {
         Ok(())
     }
+
+    /// Keeps an earlier root, which may only be standing still, from showing any of these.
+    fn take_away(&mut self, root: &Root, records: &[Record]) -> Result<()>;
 
     /// Puts each in its place for good, unless it or a later one is there. No two have one path.
     fn show(&mut self, root: &Root, records: &[Record], bodies: &Path) -> Result<()>;
@@ -262,6 +266,9 @@ impl Rolling {
 
     /// It passes over what the same group would replace, or would remove with nothing replaced.
     fn show(&mut self, root: &Root, group: Vec<(u64, Record)>, kept_from: u64) -> Result<()> {
+        if self.is_inherited {
+            self.outlet.take_away(root, &Vec::from_iter(group.iter().map(|(_, record)| record.clone())))?;
+        }
         let (mut seen, replacing) = (HashSet::new(), parking_lot::Mutex::new(HashSet::new()));
         let fleeting = Vec::from_iter(group.iter().filter(|(offset, it)| *offset < kept_from && !it.is_version()));
         let outlet = &*self.outlet;
@@ -290,10 +297,21 @@ impl Rolling {
         Ok(())
     }
 
+    /// Whether the last record with this one's path is a later one with its bytes, which then stands for both.
+    fn comes_again(&mut self, offset: u64, record: &Record) -> Result<bool> {
+        let last = self.paths.as_ref().map_or(Ok(None), |paths| paths.records.get(key_of(&record.header.path)))?;
+        let later = last.map(|last| last / 2).filter(|last| *last > offset);
+        later.map_or(Ok(false), |mut later| Ok(self.read(&mut later)?.repeats(record)))
+    }
+
     fn remove(&mut self, root: &Root, offset: &mut u64, end: u64) -> Result<()> {
         while *offset < end {
-            let group = self.read_group(offset, end)?.into_iter().map(|(_, record)| record);
-            let files = Vec::from_iter(group.filter(|record| !record.is_version()));
+            let mut files = Vec::new();
+            for (place, record) in self.read_group(offset, end)? {
+                if !record.is_version() && !self.comes_again(place, &record)? {
+                    files.push(record);
+                }
+            }
             if self.is_inherited {
                 self.outlet.doubt_removals(root, &files)?;
             }
@@ -373,9 +391,11 @@ impl Publisher for Rolling {
         (self.reuses_paths, self.is_inherited) = (false, true);
         while paths.covered.end < to.log.len {
             let (record, earlier) = self.index_next(&mut paths)?;
+            let retained =
+                earlier.filter(|earlier| *earlier >= kept_from).map(|mut at| self.read(&mut at)).transpose()?;
             let (place, mut claims) = (self.outlet.place(&record)?, root.claims.lock());
-            match earlier {
-                Some(earlier) if earlier >= kept_from => claims.written_twice(&place)?,
+            match retained {
+                Some(retained) if !record.repeats(&retained) => claims.written_twice(&place)?,
                 _ if record.is_version() => claims.write(&place, self.sink)?,
                 _ => claims.check_writable(&place, self.sink)?,
             }

@@ -49,6 +49,13 @@ impl Record {
         self.header.notes.is_version()
     }
 
+    /// Whether both are plain files with the same bytes.
+    pub fn repeats(&self, other: &Self) -> bool {
+        !self.is_version()
+            && !other.is_version()
+            && (self.body, &self.header.layout.holes) == (other.body, &other.header.layout.holes)
+    }
+
     pub fn content_bytes(&self) -> u64 {
         self.body.len + self.header.layout.hole_bytes()
     }
