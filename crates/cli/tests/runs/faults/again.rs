@@ -20,10 +20,10 @@ fn no_once_command_starts_while_another_still_needs_its_name_given() {
 }
 
 #[test]
-fn a_live_command_that_emits_a_saved_name_again_is_not_told_to_resume() {
+fn a_live_command_that_emits_a_saved_name_with_other_bytes_is_not_told_to_resume() {
     let folder = Folder::new();
     let body = r#"
-        let camera = sh("echo 0 > new; mv new seg0; hold camera", live: true, emit: ["seg*"], emit_when: "renamed")
+        let camera = sh("echo $OFFSHOOT_SAVED_FILES > new; mv new seg0; hold camera", live: true, emit: ["seg*"], emit_when: "renamed")
         camera.files | write_files("out")"#;
     let mut run = folder.start_body(body, "");
     run.until("a file has appeared", |_| folder.has("out/seg0"));
