@@ -7,7 +7,7 @@ use crate::error::{Context, Result, fail, found};
 use crate::remote::Ownership;
 use crate::root::Root;
 use offshoot_filetree::remove_tree;
-use offshoot_s3::limits::OUTAGE_MAX;
+use offshoot_web::patience::OUTAGE_MAX;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
