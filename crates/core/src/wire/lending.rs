@@ -41,6 +41,17 @@ impl Loan {
     }
 }
 
+/// What an engine that is asked for a chunk may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Asking {
+    /// It is the holder, and may name another engine that has asked for the chunk.
+    MayRedirect,
+    /// It may have the asker wait while it fetches the chunk itself.
+    MayWait,
+    /// It sends the chunk only if it has that already.
+    IfThere,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     /// To a lender: nothing here has yet to read it, of the `loans` that it has been lent so far. With 0, something has again.
@@ -71,18 +82,19 @@ pub(crate) enum Note {
     Recall {
         insists: bool,
     },
-    /// To a holder. If `may_redirect`, it may name another engine that has asked for the chunk.
     Fetch {
         name: ChunkName,
-        may_redirect: bool,
+        asking: Asking,
     },
     /// To a holder: this much of what it sent has arrived.
     Received(u64),
     /// To a holder: send nobody to me any more.
     Withdrawn,
+    /// From a holder: ask this engine, and in this way.
     Redirect {
         name: ChunkName,
         to: Peer,
+        asking: Asking,
     },
     Missing(ChunkName),
     /// What you have asked me for is on its way to me.

@@ -7,7 +7,7 @@ mod packed;
 mod shallow;
 
 pub(crate) use encoding::{pack_pieces, unpack_pieces};
-pub(crate) use lending::{ChunkName, Loan, Note, Portion};
+pub(crate) use lending::{Asking, ChunkName, Loan, Note, Portion};
 pub(crate) use packed::PackedUpdates;
 
 use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Token, Update, digest_of};

@@ -6,7 +6,7 @@
 use super::{Entry, Fetch, Reference, Shelf};
 use crate::checkpoints::{Digests, Span};
 use crate::outbox::Outbox;
-use crate::wire::{ChunkName, Loan};
+use crate::wire::{Asking, ChunkName, Loan};
 use crate::{Action, ChunkId};
 use bytes::Bytes;
 use offshoot_graph::CachedChunk;
@@ -58,7 +58,7 @@ impl Shelf {
             return self.deliver(name);
         }
         entry.has_missed_cache = true;
-        if entry.lender.is_some() { self.ask(name, None, true) } else { self.remove(name) }
+        if entry.lender.is_some() { self.ask(name, None, Asking::MayRedirect) } else { self.remove(name) }
     }
 
     /// Takes a chunk that has come from another engine.

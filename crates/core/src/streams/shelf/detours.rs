@@ -4,7 +4,7 @@
 //! the holder stays responsible, and a reader that finds nothing there goes back to it.
 
 use super::Shelf;
-use crate::wire::{ChunkName, Note};
+use crate::wire::{Asking, ChunkName, Note};
 use crate::{EngineId, Peer, Time};
 use offshoot_fleet::Counted;
 use std::collections::BTreeMap;
@@ -72,7 +72,7 @@ impl Shelf {
         };
         if self.is_lender(from.id, name) && self.is_asked(holder, name) && ![self.me.id, holder].contains(&to.id) {
             self.detours.taken.insert(holder, (to, self.now + DETOUR_TIME));
-            self.ask(name, Some(to), false);
+            self.ask(name, Some(to), Asking::MayWait);
         }
     }
 }

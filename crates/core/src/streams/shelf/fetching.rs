@@ -4,7 +4,7 @@ use super::{News, Shelf};
 use crate::checkpoints::{Digests, Span};
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
-use crate::wire::{ChunkName, Note, Portion};
+use crate::wire::{Asking, ChunkName, Note, Portion};
 use crate::{EngineId, Peer, Time};
 use bytes::Bytes;
 use offshoot_graph::Piece;
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// An engine in a line that says nothing for this long is passed over. It isn't given up, so a mistake costs little.
 const SILENCE_MAX: Time = Time::from_secs(1);
-/// So is one that only ever says that the chunks are coming. Two engines may each have been pointed to the other.
+/// So is one that only ever says that the chunks are coming. After a detour, or a return to a line, two may wait for each other.
 const COMING_MAX: Time = Time::from_secs(8);
 const SHUNNING: Time = Time::from_secs(10);
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
@@ -151,7 +151,7 @@ impl Shelf {
         let entry = &self.entries[&name];
         let is_wanted = entry.is_asked_for() || !matches!(entry.fetch, Fetch::No | Fetch::Queued);
         if is_wanted && !entry.is_here() && entry.fetch != Fetch::FromCache {
-            self.ask(name, None, false);
+            self.ask(name, None, Asking::MayWait);
         }
     }
 
@@ -171,7 +171,7 @@ impl Shelf {
             let Some(name) = next else { break };
             if let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch == Fetch::Queued) {
                 let detour = self.detours.round(entry.holder.id, self.now).filter(|_| entry.shared);
-                self.ask(name, detour, detour.is_none());
+                self.ask(name, detour, if detour.is_none() { Asking::MayRedirect } else { Asking::MayWait });
             }
         }
         if !self.fetches.recalled.is_empty() {
@@ -180,13 +180,13 @@ impl Shelf {
     }
 
     /// Asks `other` for a chunk, or else its holder. The cache comes before either.
-    pub(super) fn ask(&mut self, name: ChunkName, other: Option<Peer>, may_redirect: bool) {
+    pub(super) fn ask(&mut self, name: ChunkName, other: Option<Peer>, asking: Asking) {
         self.cancel_fetch(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         if entry.may_be_in_cache() {
             return self.ask_cache(name);
         }
-        let (from, may_redirect) = (other.unwrap_or(entry.holder), may_redirect && entry.shared);
+        let (from, asking) = (other.unwrap_or(entry.holder), if entry.shared { asking } else { Asking::MayWait });
         entry.fetch = Fetch::From(from.id);
         self.fetches.bytes += entry.span.length;
         if entry.shared {
@@ -198,7 +198,7 @@ impl Shelf {
         supplier.asked.insert(name);
         supplier.bytes += entry.span.length;
         self.fetches.review_soon(self.now);
-        self.tell(from, Note::Fetch { name, may_redirect });
+        self.tell(from, Note::Fetch { name, asking });
     }
 
     pub(super) fn cancel_fetch(&mut self, name: ChunkName) {
@@ -254,11 +254,14 @@ impl Shelf {
         }
     }
 
-    pub(super) fn on_redirect(&mut self, from: Peer, name: ChunkName, to: Peer) {
+    pub(super) fn on_redirect(&mut self, from: Peer, name: ChunkName, to: Peer, asking: Asking) {
         if self.is_asked(from.id, name) {
             self.report_long_line(from, name);
             let is_shunned = self.fetches.shunned.get(&to.id).is_some_and(|&until| self.now < until);
-            self.ask(name, Some(to).filter(|_| !is_shunned && to.id != self.me.id), false);
+            match is_shunned || to.id == self.me.id {
+                true => self.ask(name, None, Asking::MayWait),
+                false => self.ask(name, Some(to), asking),
+            }
         }
     }
 
@@ -272,7 +275,7 @@ impl Shelf {
     pub(super) fn pass_over(&mut self, engine: EngineId, name: ChunkName) {
         if self.entries[&name].holder.id != engine {
             self.detours.avoid(engine);
-            return self.ask(name, None, false);
+            return self.ask(name, None, Asking::MayWait);
         }
         self.cancel_fetch(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
@@ -329,7 +332,7 @@ impl Shelf {
             // What the holder said may have been about an earlier loan of the chunk, which it has since made again.
             for name in self.fetches.lost.clone() {
                 if !self.fetches.shunned.contains_key(&self.entries[&name].holder.id) {
-                    self.ask(name, None, false);
+                    self.ask(name, None, Asking::MayWait);
                 }
             }
         }

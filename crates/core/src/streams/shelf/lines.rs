@@ -3,11 +3,13 @@
 //! An engine follows whichever asked just before it, and then stays behind that one: a line that changed with each
 //! chunk would open a connection between every two engines. If the one in front is slow to ask, it is overtaken.
 //!
+//! An engine waits for a chunk only on one that came to its offset earlier, so those that wait form no circle.
+//!
 //! A chunk would take many seconds to pass thousands of engines, and each that took a place would displace another. So a
 //! *long* line branches: an engine may have two followers, and one that needs a place takes a vacant one near the holder.
 
 use super::Shelf;
-use crate::wire::{ChunkName, Note};
+use crate::wire::{Asking, ChunkName, Note};
 use crate::{EngineId, Peer, Time};
 use offshoot_fleet::Counted;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -166,7 +168,7 @@ impl Shelf {
 
     fn answer_next(&mut self, log: Log, engine: EngineId) -> bool {
         let line = self.lines.lines.get_mut(&log).expect("the line exists");
-        let Member { peer, follows, .. } = *line.members[&engine];
+        let Member { peer, follows, reached, .. } = *line.members[&engine];
         let Some(&name) = line.members[&engine].early.front() else { return false };
         if follows.is_some_and(|front| line.members[&front.id].reached <= name.offset) {
             self.lines.review_at.get_or_insert(self.now + OVERTAKING_PATIENCE);
@@ -185,8 +187,10 @@ impl Shelf {
             member.early.pop_front();
             (member.reached, member.depth, member.waits_since) = (member.reached.max(name.offset + 1), depth, self.now);
         });
+        // Others may have been sent to an engine for any chunk that it had passed, and be waiting there.
+        let asking = if name.offset < reached { Asking::IfThere } else { Asking::MayWait };
         match front {
-            Some(to) => self.tell(peer, Note::Redirect { name, to }),
+            Some(to) => self.tell(peer, Note::Redirect { name, to, asking }),
             None => self.serve(peer, name),
         }
         true
@@ -248,7 +252,9 @@ impl Shelf {
         let places = long.filter_map(|(&log, line)| Some((log, line.members.get_mut(&engine)?)));
         for (log, peer, early) in Vec::from_iter(places.map(|(log, it)| (log, it.peer, std::mem::take(&mut it.early))))
         {
-            early.into_iter().for_each(|name| self.tell(peer, Note::Redirect { name, to: self.me }));
+            early
+                .into_iter()
+                .for_each(|name| self.tell(peer, Note::Redirect { name, to: self.me, asking: Asking::MayWait }));
             self.leave_line(log, engine);
         }
     }

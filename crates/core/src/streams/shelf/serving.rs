@@ -2,10 +2,10 @@
 
 use super::pace::Pace;
 use super::slices::SLICES_A_CHUNK;
-use super::{Fetch, Shelf};
+use super::{Entry, Fetch, Shelf};
 use crate::deadlines::Deadlines;
 use crate::outbox::Outbox;
-use crate::wire::{Body, ChunkName, Note, Portion};
+use crate::wire::{Asking, Body, ChunkName, Note, Portion};
 use crate::{EngineId, Peer, Time};
 use offshoot_graph::Piece;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -100,18 +100,26 @@ impl Serving {
 }
 
 impl Shelf {
-    pub(super) fn on_fetch(&mut self, from: Peer, name: ChunkName, may_redirect: bool) {
+    pub(super) fn on_fetch(&mut self, from: Peer, name: ChunkName, asking: Asking) {
         self.active_at = self.now;
-        if may_redirect && self.contains(name) { self.join_line(from, name) } else { self.serve(from, name) }
+        match (asking, self.entries.get(&name)) {
+            (Asking::MayRedirect, Some(_)) => self.join_line(from, name),
+            (Asking::IfThere, Some(entry)) if !entry.is_here() => self.tell(from, Note::Missing(name)),
+            _ => self.serve(from, name),
+        }
     }
 
     pub(super) fn serve(&mut self, to: Peer, name: ChunkName) {
         if self.entries.get(&name).is_some_and(|it| it.holder == self.me && it.may_be_in_cache() && !it.is_here()) {
             self.fetch_soon(name);
         }
-        // It may be on its way here, or be about to be asked for.
-        let is_coming = |fetch| matches!(fetch, Fetch::From(_) | Fetch::FromCache | Fetch::Queued);
-        let Some(entry) = self.entries.get_mut(&name).filter(|entry| entry.is_here() || is_coming(entry.fetch)) else {
+        // A fetch that is only queued may wait for memory that is promised to chunks from the asker.
+        let is_coming = |entry: &Entry| match entry.fetch {
+            Fetch::From(_) | Fetch::FromCache => true,
+            Fetch::Queued => entry.holder == self.me,
+            Fetch::No | Fetch::Lost => false,
+        };
+        let Some(entry) = self.entries.get_mut(&name).filter(|entry| entry.is_here() || is_coming(entry)) else {
             return self.tell(to, Note::Missing(name));
         };
         self.serving.waiting.insert(to.id, to);

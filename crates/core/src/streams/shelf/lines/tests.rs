@@ -1,6 +1,8 @@
 use super::*;
-use crate::Limits;
 use crate::checkpoints::Span;
+use crate::outbox::Outbox;
+use crate::wire::Body;
+use crate::{Action, Limits, Message};
 use bytes::Bytes;
 
 const READERS: u64 = 1000;
@@ -26,7 +28,7 @@ fn suppliers(leave: impl Fn(EngineId) -> bool) -> Vec<BTreeMap<EngineId, Option<
         for step in 0..STEPS_A_CHUNK {
             shelf.set_time(shelf.now + STEP);
             let due = readers.iter().filter(|&reader| reader * (offset * 37 + 1) % STEPS_A_CHUNK == step);
-            due.for_each(|&reader| shelf.on_fetch(peer(reader), name, true));
+            due.for_each(|&reader| shelf.on_fetch(peer(reader), name, Asking::MayRedirect));
             shelf.tick();
         }
         let notes = std::mem::take(&mut shelf.notes);
@@ -57,4 +59,55 @@ fn only_the_followers_of_those_that_leave_a_long_line_move() {
     let (first, last) = (&chunks[0], chunks.last().unwrap());
     assert_is_a_shallow_tree(last);
     assert!(last.iter().all(|(reader, supplier)| first[reader] == *supplier || first[reader].is_none_or(leaves)));
+}
+
+/// How long it takes until each reader has its chunks, which it asks for in its own order. With `is_full` it has the memory to
+/// ask for only one at a time.
+fn time_to_fetch(orders: [[u64; 3]; 3], is_full: bool) -> Time {
+    let limits = Limits::new(256 << 20, 1 << 30);
+    let memory = if is_full { limits.buffer_bytes } else { 0 };
+    let mut shelves = Vec::from_iter((0..=3).map(|id| Shelf::new(peer(id), limits.clone(), Time::MAX / 2, Time::ZERO)));
+    let (name, bytes) = (|offset| ChunkName { engine: 0, log: 1, offset }, Bytes::from("chunk"));
+    let mut held = Vec::new();
+    for (reader, order) in (1..).zip(orders) {
+        for offset in order {
+            let reference = shelves[0].shelve(name(offset), Span::of(&bytes), &bytes, true);
+            let loan = shelves[0].lend(&reference, peer(reader));
+            held.extend([reference, shelves[reader as usize].borrow(peer(0), &loan)]);
+            shelves[reader as usize].fetch_soon(name(offset));
+        }
+    }
+    let mut now = Time::ZERO;
+    while !shelves.iter().all(|shelf| (0..3).all(|offset| shelf.bytes(name(offset)).is_some())) {
+        now += STEP;
+        let mut sent = Vec::new();
+        for shelf in &mut shelves {
+            let mut outbox = Outbox::new(shelf.me, peer(0));
+            shelf.set_time(now);
+            shelf.tick();
+            shelf.work(&mut outbox, memory, false);
+            sent.extend(std::iter::from_fn(|| outbox.poll()).map(|action| (shelf.me, action)));
+        }
+        for (from, action) in sent {
+            let Action::Send { to, message: Message(body) } = action else { continue };
+            let shelf = &mut shelves[to.id as usize];
+            match body {
+                Body::Lending(notes) => notes.into_iter().for_each(|note| shelf.on_note(from, note)),
+                Body::Chunks { portions, pieces } => {
+                    shelf.on_chunks(from, portions, pieces, &mut Default::default()).unwrap();
+                }
+                _ => unreachable!("a shelf sends nothing else"),
+            }
+        }
+    }
+    now
+}
+
+#[test]
+fn readers_that_ask_in_any_order_never_wait_in_a_circle() {
+    const ORDERS: [[u64; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (number, is_full) in (0..6 * 6 * 6).flat_map(|number| [(number, false), (number, true)]) {
+        let orders = [number / 36, number / 6 % 6, number % 6].map(|at| ORDERS[at]);
+        assert!(time_to_fetch(orders, is_full) < 10 * OVERTAKING_PATIENCE, "{orders:?}, {is_full}");
+    }
 }
