@@ -118,11 +118,6 @@ impl Footprint {
         }
     }
 
-    /// Call it before anything that was read is passed on.
-    pub fn note_read(&self, paths: Paths<Read>) -> Result<()> {
-        if paths.is_empty() { Ok(()) } else { self.journal.append(&Entry::Read(paths)) }
-    }
-
     /// Whether the run has published a file there. In doubt, it hasn't.
     pub fn has_written(&self, path: &Path) -> bool {
         matches!(self.published.lock().get(key_of(&path_bytes(path))), Ok(Some(_)))

@@ -92,7 +92,7 @@ impl Store {
 
     /// Call it before `finally` starts.
     pub fn begin_clean_up(&self) {
-        self.root().iter().for_each(|root| root.identities.lock().is_cleaning_up = true);
+        self.root().iter().for_each(|root| root.identities.lock().begin_clean_up(&root.folder.path));
     }
 
     /// Gives the place of a sink of the next commit. Any other is taken to depend on nothing.

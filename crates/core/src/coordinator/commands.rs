@@ -57,7 +57,6 @@ impl Coordinator {
         let attempt = *self.log_attempt(log);
         let Some(Begun { id, origin, once, restarts, thawed, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
-        self.count_start();
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
             attempt,

@@ -242,7 +242,6 @@ impl Coordinator {
             let may_be_undone = main.status != Status::Succeeded && self.may_finally_undo();
             self.stage = Stage::Finally(Outcome { may_be_undone, ..main.clone() });
             self.deadline = self.now.checked_add(self.settings.finally_timeout);
-            self.let_finally_pass_lag();
             self.start_main();
         }
     }

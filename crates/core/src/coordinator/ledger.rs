@@ -22,10 +22,6 @@ pub(super) struct Ledger {
     /// The output that has been copied to settle it, in all incarnations.
     settled_bytes: u64,
     do_events_lag: bool,
-    /// Whether the engines were told so.
-    is_held_back: bool,
-    /// How many more commands and hand-offs may start however the events lag.
-    free_starts: u32,
     /// Since the last commit.
     restarts: u32,
     /// When a commit last had anything new.
@@ -179,25 +175,7 @@ impl Coordinator {
     }
 
     pub fn on_events_lag(&mut self, do_lag: bool) {
-        self.ledger.do_events_lag = do_lag;
-        self.review_lag();
-    }
-
-    /// A run may be cancelled just because its events aren't read, and must still clean up.
-    pub(super) fn let_finally_pass_lag(&mut self) {
-        const FREE_STARTS: u32 = 2000;
-        self.ledger.free_starts = FREE_STARTS;
-        self.review_lag();
-    }
-
-    pub(super) fn count_start(&mut self) {
-        self.ledger.free_starts = self.ledger.free_starts.saturating_sub(1);
-        self.review_lag();
-    }
-
-    fn review_lag(&mut self) {
-        let do_lag = self.ledger.do_events_lag && self.ledger.free_starts == 0;
-        if std::mem::replace(&mut self.ledger.is_held_back, do_lag) != do_lag {
+        if std::mem::replace(&mut self.ledger.do_events_lag, do_lag) != do_lag {
             let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
             peers.into_iter().for_each(|to| self.tell(to, FromRoot::EventsLag(do_lag)));
         }
@@ -208,7 +186,7 @@ impl Coordinator {
         if self.has_enough_copies() {
             self.tell(peer, FromRoot::EnoughCopies);
         }
-        if self.ledger.is_held_back {
+        if self.ledger.do_events_lag {
             self.tell(peer, FromRoot::EventsLag(true));
         }
     }

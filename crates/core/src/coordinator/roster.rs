@@ -232,7 +232,6 @@ impl Coordinator {
         member.has_had_others |= member.subgraph.replace(subgraph.clone()).is_some();
         let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
         let host = member.peer.address.ip().to_canonical();
-        self.count_start();
         self.outbox.act(Action::Event(Event::EngineStarted {
             engine,
             parent,

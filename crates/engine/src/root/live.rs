@@ -229,6 +229,8 @@ impl Live {
                 Some(standing::LOOK_PERIOD)
             });
         }
+        let events_copy = events_copy.map(|copy| root.events.relay(copy, &root.state)).transpose();
+        let events_copy = events_copy.map_err(cannot("write the run's events"))?;
         let (writers, journal, log) = Writers::start(
             root,
             &driver,
@@ -404,7 +406,6 @@ impl Live {
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}
-        root.events.finish_without_stalled();
         if let Some(state) = reports_to.filter(|_| loss.is_none()) {
             _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
         }
@@ -430,7 +431,7 @@ impl Writers {
         let (store, events) = (root.store(), root.events.clone());
 
         let (ownership, interruption) = (ownership.clone(), interruption.clone());
-        let unsent = events.clone();
+        let (unsent, unread) = (events.clone(), events.clone());
         // What a commit covers never runs again, so no later root would write its log.
         let report = move || {
             is_reporting.then(|| unsent.flush());
@@ -438,7 +439,10 @@ impl Writers {
         };
         let journal = spawn("journal", driver, |driver| async move {
             let answering = driver.clone();
-            let conclude = |id, health| conclude(&driver, &store, (&ownership, &interruption), id, health);
+            let conclude = |id, health| {
+                unread.stop_waiting_for_reader();
+                conclude(&driver, &store, (&ownership, &interruption), id, health);
+            };
             let answer = move |inputs| answering.hand_in(inputs);
             journal::write(&store, order_queue, answer, conclude, report, || standing.check()).await;
         })?;

@@ -8,6 +8,7 @@ use super::{keeping, reach};
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Result, fail};
 use crate::footprint::Paths;
+use crate::journal::Entry;
 use crate::misses::Miss;
 use crate::root::Root;
 use crate::sinks::{SinkState, Sinks};
@@ -51,6 +52,11 @@ pub(super) enum Question {
     },
     /// Gives the first value that was ever offered for the key.
     FirstSeen {
+        key: u64,
+        value: u64,
+    },
+    /// The same for the identity of a source.
+    FirstRead {
         key: u64,
         value: u64,
     },
@@ -152,7 +158,7 @@ pub(super) async fn ask_for<T: DeserializeOwned>(store: Arc<Store>, question: Qu
             _ if store.root().is_ok() => tokio::task::spawn_blocking(move || reply(&store, question))
                 .await
                 .or_else(|error| fail(error.to_string()))??,
-            Question::FirstSeen { value, .. } => encode(&value),
+            Question::FirstSeen { value, .. } | Question::FirstRead { value, .. } => encode(&value),
             Question::Finds(look) => encode(&look.finding),
             _ => encode(&0_u64),
         });
@@ -178,7 +184,10 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::Reads(objects) => register_reads(root, objects).map(done)?,
         Question::Globs(glob) => glob
             .claim(root)
-            .and_then(|()| Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob).note_once(root))
+            .and_then(|()| {
+                let fact = Fact::GlobIn(crate::sources::pattern::GLOB_RULES, glob);
+                root.sources().note_once(&root.journal, &Entry::Remote(fact))
+            })
             .map(done)?,
         Question::Downloads { name, is_whole } => {
             if !is_whole {
@@ -187,6 +196,7 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             Fact::Downloaded { name, is_whole }.note_once(root).map(done)?
         }
         Question::FirstSeen { key, value } => root.identities.lock().first_seen(&root.journal, key, value)?,
+        Question::FirstRead { key, value } => root.sources().first_seen(&root.journal, key, value)?,
         Question::StagesPiece { object, step, is_wanted } => {
             super::upload::joining::decide(root, &object, step, is_wanted)?
         }
@@ -201,17 +211,17 @@ fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
             super::exposed::note_if_piece(root, &key)?;
             return Ok(encode(&offers::find(root, &bucket, &key, token)));
         }
-        Question::Misses { .. } if root.identities.lock().is_cleaning_up => 0,
-        Question::Misses { key, .. } if root.identities.lock().is_known(key)? => 0,
+        Question::Misses { .. } if root.sources().is_cleaning_up => 0,
+        Question::Misses { key, .. } if root.sources().is_known(key)? => 0,
         Question::Misses { miss, .. } => miss.claim(root).map(done)?,
         Question::Hides { object, look } => root.misses.is_hidden(Path::new(&object), &look)?.into(),
         Question::Lists { key, first, paths } => {
-            let differs = root.identities.lock().check_listed(&root.journal, key, first, paths)?;
+            let differs = root.sources().check_listed(&root.journal, key, first, paths)?;
             differs.map_or(0, |place| place as u64 + 1)
         }
         Question::Batch { place, content } => super::batch::keep(root, &Object::parse(place)?, &content).map(done)?,
         Question::KeptBatch { place } => return Ok(encode(&super::batch::read(root, &Object::parse(place)?)?)),
-        Question::Range(part) | Question::Checksum(part) if !root.identities.lock().is_known(key_of(&part.url))? => {
+        Question::Range(part) | Question::Checksum(part) if !root.sources().is_known(key_of(&part.url))? => {
             return fail(format!("the run doesn't read `{}`", part.url));
         }
         Question::Range(part) => return Ok(encode(&super::wait(reach::read_here(part))?)),
@@ -232,14 +242,14 @@ fn register_reads(root: &Root, objects: Vec<(String, u64)>) -> Result<()> {
     let registered = objects.into_iter().try_for_each(|(name, identity)| {
         keeping::claim(root, &name, |claims, path| claims.read(path))?;
         unmatched::check_read(root, Path::new(&name))?;
-        let (mut identities, key) = (root.identities.lock(), key_of(&name));
+        let (mut identities, key) = (root.sources(), key_of(&name));
         if !identities.is_known(key)? {
             new.push(Path::new(&name), identity);
         }
         if identities.is_unchanged(&root.journal, key, identity)? { Ok(()) } else { changed(name) }
     });
     if !new.is_empty() {
-        Fact::Read(new).note(root)?;
+        root.sources().append(&root.journal, &Entry::Remote(Fact::Read(new)))?;
     }
     registered
 }

@@ -146,7 +146,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
 /// Fails if the server now gives another version. Gives false if it can't be told. `url` has no password or query.
 pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     let answer = patience::briefly(OUTAGE_MAX, look(url, url, true)).await.and_then(Result::ok);
-    let was_missing = root.identities.lock().is_missing(key_of(&url))?;
+    let was_missing = root.sources().is_missing(key_of(&url))?;
     let Some(answer) = answer.filter(|answer| answer.status() == StatusCode::OK) else {
         return Ok(was_missing);
     };
@@ -157,7 +157,7 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
     let strong = strong.map(|etag| (key_of(&url), key_of(&(Some(etag), None::<u64>))));
     let weak = weak_tags(&answer).into_iter().map(|(what, value)| (key_of(&(url, what)), value));
     let Some((key, value)) = strong.into_iter().chain(weak).next() else { return Ok(false) };
-    let first = root.identities.lock().get(key)?;
+    let first = root.sources().get(key)?;
     if first.is_some_and(|first| first != value) { changed(url) } else { Ok(first.is_some()) }
 }
 
@@ -358,7 +358,7 @@ impl Download {
         // Older runs gave the root the length along with a missing ETag.
         let Edition { etag, len } = self.state.version.get_or_insert(edition).clone();
         let [with_len, without] = [len, None].map(|len| key_of(&(&etag, len)));
-        let first = ask(self.store.clone(), Question::FirstSeen { key: key_of(&self.known_as), value: without });
+        let first = ask(self.store.clone(), Question::FirstRead { key: key_of(&self.known_as), value: without });
         if ![with_len, without].contains(&first.await?) {
             return changed(&self.name);
         }
@@ -377,7 +377,7 @@ impl Download {
     }
 
     async fn first_seen(&self, what: impl Serialize, value: u64) -> Result<u64> {
-        ask(self.store.clone(), Question::FirstSeen { key: key_of(&(&self.known_as, what)), value }).await
+        ask(self.store.clone(), Question::FirstRead { key: key_of(&(&self.known_as, what)), value }).await
     }
 
     /// Fails if the run has seen another value for this URL.

@@ -48,18 +48,18 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     if given != path {
         unmatched::note_ways(root, &given)?;
     }
-    root.identities.lock().check_version(&path, identity as u32)?;
+    root.sources().check_version(&path, identity as u32)?;
     let key = key_of(&path_bytes(&given));
-    if !root.identities.lock().is_known(key)? {
+    if !root.sources().is_known(key)? {
         // As it was given too, in case a link is turned to another file.
         let mut paths = Paths::default();
         [&path]
             .into_iter()
             .chain((given != path).then_some(&given))
             .for_each(|it| paths.push(it, Some(identity as u32)));
-        root.footprint.note_read(paths)?;
+        root.sources().note_read(&root.journal, paths)?;
     }
-    if !root.identities.lock().is_unchanged(&root.journal, key, identity)? {
+    if !root.sources().is_unchanged(&root.journal, key, identity)? {
         return changed(given.display());
     }
     Ok(Box::new(Reader { offset: offset.min(file.len), file, is_done: false }))

@@ -3,12 +3,14 @@
 use super::pattern::is_optional;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
+use crate::footprint::{Paths, Read};
 use crate::journal::{Entry, Journal};
 use crate::root::Root;
 use crate::table::Table;
 use bytes::Bytes;
 use offshoot_os::path_bytes;
 use offshoot_treatment::Start;
+use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::Path;
@@ -28,8 +30,21 @@ pub struct Identities {
     pub calls: HashMap<u64, super::snapshot::Call>,
     /// Whether any of `files` is [`MISSING`].
     has_missing: bool,
-    /// Whether `main` has ended. `finally` may look for what its commands have made or removed.
+    /// Whether these are `finally`'s. No output rests on them, so they aren't journalled. It may look again for what its
+    /// commands have made or removed.
     pub is_cleaning_up: bool,
+    /// Those, once `main` has ended.
+    clean_up: Option<Box<Self>>,
+}
+
+impl Root {
+    /// The identities of what is read now: those of `main`, or of this root's `finally`.
+    pub fn sources(&self) -> MappedMutexGuard<'_, Identities> {
+        MutexGuard::map(self.identities.lock(), |main| match main.clean_up {
+            Some(ref mut own) => &mut **own,
+            None => main,
+        })
+    }
 }
 
 impl Identities {
@@ -43,7 +58,17 @@ impl Identities {
             calls: HashMap::new(),
             has_missing: false,
             is_cleaning_up: false,
+            clean_up: None,
         }
+    }
+
+    pub fn begin_clean_up(&mut self, state_folder: &Path) {
+        self.clean_up = Some(Box::new(Self { is_cleaning_up: true, ..Self::new(state_folder) }));
+    }
+
+    /// Journals a fact about a source, for later roots to hold it to.
+    pub fn append(&self, journal: &Journal, entry: &Entry) -> Result<()> {
+        if self.is_cleaning_up { Ok(()) } else { journal.append(entry) }
     }
 
     pub fn recall(&mut self, entry: &Entry) {
@@ -105,17 +130,22 @@ impl Identities {
         }
         if is_new {
             let entry = Entry::Listed { key, first, identities };
-            journal.append(&entry)?;
+            self.append(journal, &entry)?;
             self.recall(&entry);
         }
         Ok(None)
+    }
+
+    /// Call it before anything that was read is passed on.
+    pub fn note_read(&self, journal: &Journal, paths: Paths<Read>) -> Result<()> {
+        if paths.is_empty() { Ok(()) } else { self.append(journal, &Entry::Read(paths)) }
     }
 
     /// Journals an entry, unless an equal one has been.
     pub fn note_once(&mut self, journal: &Journal, entry: &Entry) -> Result<()> {
         let key = key_of(&("entry", entry));
         if !self.is_known(key)? {
-            journal.append(entry)?;
+            self.append(journal, entry)?;
             self.first_seen(journal, key, 0)?;
         }
         Ok(())
@@ -130,11 +160,6 @@ impl Identities {
     }
 
     pub fn is_missing(&self, key: u64) -> Result<bool> {
-        Ok(!self.is_cleaning_up && self.was_missing(key)?)
-    }
-
-    /// Whether `main` has found it so.
-    pub fn was_missing(&self, key: u64) -> Result<bool> {
         Ok(self.has_missing && self.files.get(key)? == Some(MISSING))
     }
 
@@ -167,10 +192,10 @@ impl Identities {
     /// The first identity that was given for `key`. The journal has it before any record that depends on what is read.
     pub fn first_seen(&mut self, journal: &Journal, key: u64, identity: u64) -> Result<u64> {
         if let Some(known) = self.files.get(key)? {
-            return Ok(if known == MISSING && self.is_cleaning_up { identity } else { known });
+            return Ok(known);
         }
         let entry = Entry::Source { key, identity };
-        journal.append(&entry)?;
+        self.append(journal, &entry)?;
         self.recall(&entry);
         Ok(identity)
     }
@@ -199,7 +224,7 @@ impl Look {
 
     /// Journals it, and gives what its step first found. Fails if the run has seen otherwise.
     pub fn note(&self, root: &Root) -> Result<u64> {
-        let first = root.identities.lock().note_look(&root.journal, self)?;
+        let first = root.sources().note_look(&root.journal, self)?;
         if self.is_glob && self.source.is_some() {
             super::unmatched::check_earlier_reads_if_rested(root)?;
         }

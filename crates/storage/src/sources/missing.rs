@@ -151,7 +151,7 @@ fn look(
         found => {
             let mut found = found?;
             let is_first = |known: &Identities| Ok::<_, Fault>(!known.is_cleaning_up && !known.is_known(key)?);
-            let is_new_miss = found != Finding::Readable && is_first(&root.identities.lock())?;
+            let is_new_miss = found != Finding::Readable && is_first(&root.sources())?;
             let sought = sought(root, &start, is_glob)?;
             let source = match &sought {
                 Sought::Path(path) => key_of(path),
@@ -165,7 +165,7 @@ fn look(
                 let mut matches = matches_of(start.args, 0);
                 matches.push(None);
                 matches.check(&start.args[0].to_text(), |key, first, paths| {
-                    root.identities.lock().check_listed(&root.journal, key, first, paths)
+                    root.sources().check_listed(&root.journal, key, first, paths)
                 })?;
             }
             let source = (!is_glob || found == Finding::Missing).then_some(source);

@@ -113,7 +113,7 @@ impl Call {
             _ => return Ok(None),
         };
         let (root, entry) = (store.root()?, Entry::Snapshot(self.clone()));
-        let mut known = root.identities.lock();
+        let mut known = root.sources();
         known.note_once(&root.journal, &entry)?;
         known.recall(&entry);
         Ok(Some(Box::new(Source { store: store.clone(), id: self.id(), markers_given })))
@@ -199,7 +199,7 @@ impl Store {
         if let Some(scanning) = scans.get(&id) {
             return Ok(scanning.clone());
         }
-        let Some(call) = root.identities.lock().calls.get(&id).cloned() else {
+        let Some(call) = root.sources().calls.get(&id).cloned() else {
             return fail("no source has those files");
         };
         let (content, matches) = call.list(self, checkout)?;

@@ -121,7 +121,7 @@ pub fn canonical_so_far(path: &Path) -> PathBuf {
 
 /// Fails if the run has known this folder to lead elsewhere.
 fn note_link(root: &Root, folder: &Path, target: &Path) -> Result<()> {
-    let (given, canonical, mut known) = (path_bytes(folder), path_bytes(target), root.identities.lock());
+    let (given, canonical, mut known) = (path_bytes(folder), path_bytes(target), root.sources());
     known.note_once(&root.journal, &Entry::GlobBase { given, canonical })?;
     let is_unchanged = known.is_unchanged(&root.journal, key_of(&("base", given)), key_of(&canonical))?;
     if is_unchanged { Ok(()) } else { changed(folder.display()) }
@@ -181,7 +181,7 @@ pub fn start(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
         None => {
             root.claims.lock().read_glob(&source.base, key, source.glob.clone());
             let noted = NotedGlob { base: path_bytes(&source.base).into(), key, pattern: source.pattern.clone() };
-            root.identities.lock().note_once(&root.journal, &Entry::Glob(noted))?;
+            root.sources().note_once(&root.journal, &Entry::Glob(noted))?;
         }
     }
     let sizes = || source.walk(None).with_memory_bytes(0).map_while(Result::ok).map(|found| found.metadata.len());
@@ -207,8 +207,9 @@ pub fn list(
     let walk = source.walk(position.after.as_deref()).with_memory_bytes(key_bytes_max);
     let asked = store.clone();
     let walk = walk.remembering(Arc::new(move |path, place| {
-        let Ok(known) = asked.root().map(|root| root.identities.lock()) else { return false };
-        known.is_known(empty_key(key, path)) == Ok(true) || known.get(unfilled_key(place)) == Ok(Some(1))
+        let Ok(root) = asked.root() else { return false };
+        let was_empty = root.sources().is_known(empty_key(key, path)) == Ok(true);
+        was_empty || root.identities.lock().get(unfilled_key(place)) == Ok(Some(1))
     }));
     let reader = (!is_absent).then(|| TreeReader::new(walk, form, key));
     let (store, body, first) = (store.clone(), Body::Held(Bytes::new()), position.files);
@@ -322,7 +323,7 @@ impl LocalListing {
         self.note_way_to(&header.path)?;
         let root = self.store.root()?;
         if header.kind == FileKind::Folder {
-            root.identities.lock().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
+            root.sources().first_seen(&root.journal, empty_key(self.glob_key, &header.path), 0)?;
         }
         if header.kind == FileKind::Symlink || self.is_behind_link || self.given_base != self.base {
             unmatched::note_ways(root, &self.given_base.join(path_from_bytes(&header.path)))?;
@@ -333,7 +334,7 @@ impl LocalListing {
         claim(&mut root.claims.lock(), path)?;
         unmatched::check_read(root, path)?;
         let version = identity_in(root, path, metadata);
-        root.identities.lock().check_version(path, version as u32)?;
+        root.sources().check_version(path, version as u32)?;
         Ok(Some(version))
     }
 
@@ -358,7 +359,7 @@ impl LocalListing {
     /// `None` is the end.
     fn note_listed(&mut self, file: Option<(&Bytes, u64)>) -> Result<()> {
         let (hash, index) = (key_of(&file) as u32, self.first + self.unrecorded.len() as u64);
-        if self.store.root()?.identities.lock().listed(self.key, index)?.is_some_and(|known| known != hash) {
+        if self.store.root()?.sources().listed(self.key, index)?.is_some_and(|known| known != hash) {
             return listing_changed(&self.name, file.map(|(path, _)| &path[..]));
         }
         self.unrecorded.push(hash);
@@ -439,12 +440,12 @@ impl Listing for LocalListing {
     fn record(&mut self) -> Result<()> {
         let (root, first, identities) = (self.store.root()?, self.first, std::mem::take(&mut self.unrecorded));
         self.first += identities.len() as u64;
-        let (opened, mut known) = (std::mem::take(&mut self.opened), root.identities.lock());
+        let (opened, mut known) = (std::mem::take(&mut self.opened), root.sources());
         self.matches.check(&self.name, |key, first, paths| known.check_listed(&root.journal, key, first, paths))?;
         if !identities.is_empty() && known.listed(self.key, self.first - 1)?.is_none() {
-            root.footprint.note_read(opened)?;
+            known.note_read(&root.journal, opened)?;
             let entry = Entry::Listed { key: self.key, first, identities };
-            root.journal.append(&entry)?;
+            known.append(&root.journal, &entry)?;
             known.recall(&entry);
         }
         Ok(())

@@ -24,14 +24,9 @@ pub fn source_of(glob: u64) -> u64 {
     key_of(&("unmatched", glob))
 }
 
-/// Known for a match that `finally` has read, as it may.
-fn excuse(path: &Path) -> u64 {
-    key_of(&("read in finally", path_bytes(path)))
-}
-
 fn is_unmatched(root: &Root, path: &Path, links: &[usize]) -> Result<bool> {
     let globs = root.misses.globs_matching(path, links);
-    globs.into_iter().try_fold(false, |any, glob| Ok(any || root.identities.lock().was_missing(source_of(glob))?))
+    globs.into_iter().try_fold(false, |any, glob| Ok(any || root.identities.lock().is_missing(source_of(glob))?))
 }
 
 /// Call it before reading a canonical path or an object.
@@ -40,14 +35,8 @@ pub fn check_read(root: &Root, path: &Path) -> Result<()> {
 }
 
 fn check_through(root: &Root, path: &Path, links: &[usize]) -> Result<()> {
-    if !is_unmatched(root, path, links)? {
-        return Ok(());
-    }
-    let mut known = root.identities.lock();
-    match known.is_cleaning_up {
-        true => known.first_seen(&root.journal, excuse(path), 0).map(drop),
-        false => came_or_went(path.display(), true),
-    }
+    let is_cleaning_up = root.sources().is_cleaning_up;
+    if !is_cleaning_up && is_unmatched(root, path, links)? { came_or_went(path.display(), true) } else { Ok(()) }
 }
 
 /// Call it before reading a path that may have links. It checks and journals each name that they give it.
@@ -59,7 +48,7 @@ pub fn note_ways(root: &Root, path: &Path) -> Result<()> {
             break;
         }
         let entry = Entry::Way { path: path_bytes(&way.path), links: way.links.clone() };
-        root.identities.lock().note_once(&root.journal, &entry)?;
+        root.sources().note_once(&root.journal, &entry)?;
         check_through(root, &way.path, &way.links)?;
     }
     Ok(())
@@ -83,8 +72,7 @@ pub fn check_earlier_reads(root: &Root) -> Result<()> {
     let check = |path: &Path, links: &[usize]| {
         // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
         let is_spelling = || links.is_empty() && path.is_absolute() && unfollowed(path).as_deref() != Some(path);
-        let has_gone =
-            is_unmatched(root, path, links)? && !is_spelling() && !root.identities.lock().is_known(excuse(path))?;
+        let has_gone = is_unmatched(root, path, links)? && !is_spelling();
         if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
     };
     visit(root, |entry| match entry {

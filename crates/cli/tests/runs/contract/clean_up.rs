@@ -123,3 +123,22 @@ fn it_waits_for_a_command_that_the_program_itself_has_stopped() {
         assert_eq!(folder.text("tidied"), "succeeded made-late\n", "{place}");
     }
 }
+
+#[test]
+fn each_time_it_reads_its_sources_afresh() {
+    for source in [r#"read("name")"#, r#"read_files("nam*") | each(file => file.data)"#] {
+        let program = format!(
+            r#"treatment main() {{
+                sh('''cd "$LC_TEST_FOLDER"; mktemp cluster-XXXXXX > name; test -e pass''')
+            }}
+            treatment finally() {{
+                {source} | sh('''cd "$LC_TEST_FOLDER"; rm "$(cat)"; tally deleted''')
+            }}"#
+        );
+        let folder = Folder::new();
+        let first = folder.start(&program, "").ends("failed");
+        folder.write("pass", "");
+        folder.resume(&first.state, "").succeeds();
+        assert_eq!(folder.tally("deleted"), 2);
+    }
+}

@@ -253,6 +253,27 @@ fn a_run_that_is_cancelled_while_its_events_are_unread_cleans_up() {
 }
 
 #[test]
+fn unread_events_do_not_hold_back_a_large_clean_up_and_none_is_lost() {
+    let (folder, name) = (Folder::new(), "n".repeat(4000));
+    let each = "each(n => range(1) | count() on pool(size: 1, slots: 8), width: 8)";
+    let clean_up = format!("let {name} = range(3000) | {each}\nexec([\"touch\", out], after: [{name} | count()])");
+    let main = r#"treatment main(out: String) { exec(["true"]) }"#;
+    folder.write("p.flow", format!("{main}\ntreatment finally(out: String) {{\n{clean_up}\n}}"));
+    let script = r#"
+        mkfifo unread
+        "$0" run p.flow out="$PWD/cleaned" --state state --events unread &
+        exec 3< unread
+        until test -e cleaned; do
+            test $SECONDS -lt 200; sleep .1
+        done
+        cat <&3 > copy; wait $!
+        cmp copy state/events.jsonl"#;
+    let output =
+        folder.command("bash").args(["-eo", "pipefail", "-c", script]).arg(crate::places::binary()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
 fn the_reader_of_a_once_command_waits_for_it() {
     for (option, what) in [("once", "value"), ("live", "stream")] {
         let body = format!("let deploy = sh(\"echo a\", {option}: true)\nlet check = deploy | sh(\"cat\")");

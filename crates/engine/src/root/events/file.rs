@@ -1,6 +1,7 @@
 //! A file of events, which may hold those of earlier roots.
 
 use super::Line;
+use super::relay::Relay;
 use crate::root::rolling::{Rolling, kept_from};
 use offshoot_core::Outcome;
 use serde::de::IgnoredAny;
@@ -16,6 +17,7 @@ const LINE_BYTES_MAX: u64 = 16 << 20;
 pub struct EventFile {
     file: File,
     bound: Option<Bound>,
+    relay: Option<Relay>,
 }
 
 /// How a run that may never end keeps the file small.
@@ -78,6 +80,13 @@ impl EventFile {
         Self { bound: Some(Bound::Rolling(Rolling::new(path, bytes_max))), ..self }
     }
 
+    pub(super) fn relay_if_pipe(&mut self, spill_folder: &Path) -> io::Result<Option<Relay>> {
+        if !self.file.metadata()?.is_file() {
+            self.relay = Some(Relay::start(self.file.try_clone()?, spill_folder.into())?);
+        }
+        Ok(self.relay.clone())
+    }
+
     /// Whether a new run can keep its events at this path without harm to a user's file.
     pub fn may_be_at(path: &Path) -> bool {
         path.symlink_metadata().is_err() || path.is_file() && holds_only_events(path, true).unwrap_or(false)
@@ -91,6 +100,9 @@ impl EventFile {
     }
 
     pub(super) fn write(&mut self, lines: &[u8], are_last: bool) -> io::Result<()> {
+        if let Some(relay) = &self.relay {
+            return relay.write(lines, are_last);
+        }
         match &mut self.bound {
             Some(Bound::Rotated { path, bytes_max }) if self.file.metadata()?.len() >= *bytes_max / 2 => {
                 super::rotation::rotate(path)?;
@@ -106,7 +118,7 @@ impl EventFile {
 
 impl From<File> for EventFile {
     fn from(file: File) -> Self {
-        Self { file, bound: None }
+        Self { file, bound: None, relay: None }
     }
 }
 

@@ -3,6 +3,7 @@
 mod file;
 mod line;
 mod progress;
+mod relay;
 pub(super) mod rotation;
 mod totals;
 
@@ -15,7 +16,9 @@ use crate::intermittent::idle_time_max;
 use offshoot_core::{Input, Outcome};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use progress::Progress;
+use relay::Relay;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,8 +52,8 @@ struct Backlog {
     is_writing: bool,
     /// Whether a flush waits for `lines`.
     is_awaited: bool,
-    /// During a write, the files that have taken it.
-    caught_up: Vec<EventFile>,
+    /// If the user's copy goes to a pipe.
+    relay: Option<Relay>,
     lags: bool,
     /// It hears of changes to that, until the run has ended.
     driver: Option<Driver>,
@@ -115,14 +118,19 @@ impl Events {
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
         self.wake_writer(backlog);
+        self.stop_waiting_for_reader();
     }
 
-    /// Gives the last events to the files that wait for one which has stalled.
-    pub(super) fn finish_without_stalled(&self) {
-        let Backlog { caught_up, lines, .. } = &mut *self.0.backlog.lock();
-        if let Err(error) = caught_up.drain(..).try_for_each(|mut file| file.write(lines, true)) {
-            crate::warn(format!("cannot write the run's last events: {error}"));
-        }
+    /// Lets the run stop waiting for the reader of `copy`, if that is a pipe. What it hasn't taken is then kept in `folder`.
+    pub(super) fn relay(&self, mut copy: EventFile, folder: &Path) -> io::Result<EventFile> {
+        self.0.backlog.lock().relay = copy.relay_if_pipe(folder)?;
+        Ok(copy)
+    }
+
+    /// A run may be cancelled just because its events aren't read, and must still clean up and record its end.
+    pub(super) fn stop_waiting_for_reader(&self) {
+        let relay = self.0.backlog.lock().relay.take();
+        relay.inspect(Relay::release);
     }
 
     /// Returns once the files have the events so far. They must have a writer.
@@ -161,13 +169,7 @@ impl Events {
                 self.0.bell.notified().await;
                 continue;
             };
-            for mut file in files {
-                match file.write(&lines, closed) {
-                    Ok(()) => self.0.backlog.lock().caught_up.push(file),
-                    Err(error) => failed(error),
-                }
-            }
-            files = std::mem::take(&mut self.0.backlog.lock().caught_up);
+            files.retain_mut(|file| file.write(&lines, closed).map_err(&failed).is_ok());
             self.0.backlog.lock().is_writing = false;
             self.0.written.notify_all();
             super::reporting::note_write();

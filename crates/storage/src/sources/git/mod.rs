@@ -86,14 +86,17 @@ impl Checkout {
 /// Every call and every root of a run gets the commit that the first found.
 fn resolve(root: &Root, remote: &Remote, revision: &str, scratch: &Path) -> Result<String> {
     let key = key_of(&("commit", &remote.url, revision));
-    if root.identities.lock().listed(key, 0)?.is_none() {
+    // `finally` too gets that of `main`, if there is one.
+    let is_of_main = root.identities.lock().listed(key, 0)?.is_some();
+    if !is_of_main && root.sources().listed(key, 0)?.is_none() {
         let id = remote.resolve(revision, scratch)?;
         let word = |at| u32::from_str_radix(&id[at..at + WORD_DIGITS], 16).expect("an id is in hex");
         let words = (0..id.len()).step_by(WORD_DIGITS).map(word).collect();
-        root.identities.lock().check_listed(&root.journal, key, 0, words)?;
+        root.sources().check_listed(&root.journal, key, 0, words)?;
     }
     root.journal.sync()?;
-    let identities = root.identities.lock();
+    let identities =
+        if is_of_main { parking_lot::MutexGuard::map(root.identities.lock(), |it| it) } else { root.sources() };
     let words = (0..).map_while(|index| identities.listed(key, index).transpose());
     words.map(|word| Ok(format!("{:0WORD_DIGITS$x}", word?))).collect()
 }
