@@ -62,6 +62,7 @@ _CHANGED_AFTER = {
             rf"{_TWO_COMMANDS}|\bfail\(|\btreatment .*\btreatment ",
         ],
         "`read_files` beside `write_files` or commands": [r"\bread_files\(", rf"\bwrite_files\(|{_COMMAND}"],
+        "`take` or `first` beside commands and a sink's result": [r"\b(take|first)\(", _COMMAND, _SINKS_RESULT],
         "`stdin()`": [r"\bstdin\("],
         "`s3://` paths": ["s3://"],
         "`checkpoint`": [r"\bcheckpoint(_files)?:"],

@@ -1,16 +1,12 @@
 # item-waits-for-endless-producer
 
-Status: open
-Part: 2
-Summary: Each item takes only the first line of what an unchecked server prints. The server is never stopped, so no item finishes and the run hangs.
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** Each item takes only the first line of what an unchecked server prints. The server is never stopped, so
   no item finishes and the run hangs.
-- **Likely cause.** not traced. An item must see how an unrepeatable outer stream ends (`witness`,
-  crates/core/src/execution/each/joining.rs:251, read), and the `each` keeps that stream open for later items.
-- **Elsewhere.** none tried.
-- **Tried.** Nothing yet.
-- **A fix to try.** let an item finish on the stamp of the attempt that it read, and stop the producer after the last item.
-  At least name the wait in the log, as is done for a sink's result.
-- **Test.** `checks/open-bugs/tests/item-waits-for-endless-producer`, which is expected to fail.
+- **Cause.** That of `item-hangs-on-unneeded-failure`.
+- **Fix.** The same. The server is stopped after the last item. See [hidden readers](../hidden-readers.md).
+- **Limit.** The server also needs a reader outside the `each`, which may have no items. Without one the compiler refuses the
+  program, as 0.4.0's did. The old case showed only that refusal, and with such a reader it hung.
+- **Test.** `items_finish_while_the_server_that_they_have_read_from_runs_on` (crates/sim/tests/stories/hidden_readers.rs).

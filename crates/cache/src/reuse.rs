@@ -84,6 +84,9 @@ impl Earlier {
         timeout: Option<Duration>,
         notebook: &Mutex<Notebook>,
     ) -> Result<Outputs, &'static str> {
+        if inputs.iter().any(|digest| digest == CacheRequest::NEW_INPUT) {
+            return Err(OTHER_ATTEMPTS);
+        }
         let results = those_with(self.results_for(about)?, |it| it.inputs, inputs);
         let results = self.due_to(about, results.ok_or("the earlier run didn't finish it with these inputs")?);
         let results = results.filter_map(|it| it.read(&self.state)).filter(|(attempt, finished)| {

@@ -150,6 +150,12 @@ const CHANGES: &[Change] = &[
                 && (run.calls(&["write_files"]) || run.has_commands())
         },
     },
+    // Such a stream is copied only as far as it is read, by steps with other numbers.
+    Change {
+        since: V0_5,
+        what: "`take` or `first` beside commands and a sink's result",
+        is_used: |run| run.calls(&["take", "first"]) && run.has_commands() && reads_a_sink(run),
+    },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
     Change { since: V0_5, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
 ];

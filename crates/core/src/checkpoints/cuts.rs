@@ -5,7 +5,7 @@
 //! the two ends are at the same position, or that the data is *settled*: the very same bytes can always be had again.
 
 use super::{Checkpoint, Pos};
-use crate::plan::{Connection, Group, Plan, Terminal};
+use crate::plan::{Connection, Contents, Group, Plan, Terminal};
 use offshoot_graph::WireId;
 use std::sync::Arc;
 
@@ -215,7 +215,11 @@ impl<'a, F: Facts> Search<'a, F> {
     fn too_far(&self, connection: &'a Connection) -> Option<Terminal> {
         let Some(producer) = connection.producer else {
             let unsettled = self.readers(connection).find(|&reader| !self.is_settled(reader))?;
-            return if self.purpose == Use::Commit { Some(unsettled) } else { self.ahead(connection, unsettled) };
+            return match self.purpose {
+                Use::Commit => Some(unsettled),
+                Use::Report if self.is_left_to_witness(connection) => None,
+                Use::Report => self.ahead(connection, unsettled),
+            };
         };
         let made = self.position(producer);
         if self.facts.is_settled_to(connection.wire, made) || self.is_kept(connection) {
@@ -225,6 +229,14 @@ impl<'a, F: Facts> Search<'a, F> {
             return Some(producer);
         }
         self.ahead(connection, producer)
+    }
+
+    /// Whether all the readers of an input have finished, each where it stopped. The furthest stands for them.
+    fn is_left_to_witness(&self, input: &'a Connection) -> bool {
+        let mut ends = self.readers(input).map(|reader| self.position(reader)).filter(|pos| pos.ended());
+        self.facts.plan().wires[input.wire as usize].risks.has(Contents::WITNESSED)
+            && self.readers(input).all(|reader| self.chosen(reader.step).is_some_and(|it| it.done))
+            && ends.next().is_none_or(|first| ends.all(|end| end == first))
     }
 
     /// If a reader differs from `end`, whichever of the two is further on.

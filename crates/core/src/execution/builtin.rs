@@ -1,16 +1,17 @@
 //! Steps a built-in treatment, on this thread or in a job, and checkpoints it as it goes.
 
 use super::memory::JOB_BYTES;
+use super::node::Node;
 use super::recovery::Going;
 use super::{NodeId, State};
 use crate::budget::Charge;
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
 use crate::execution::Execution;
 use crate::io::{Reserved, Stepped, Unstarted, Work};
-use crate::plan::Contents;
-use crate::streams::{Next, Part, ReaderId, Waiting};
+use crate::plan::{Contents, Duty};
+use crate::streams::{Next, Part, ReaderId, StreamId, Streams, Waiting};
 use crate::{Action, Digests, Job, JobDone, Outcome, Status, Time, Wait};
-use offshoot_graph::{Failure, Location, Op, Piece, Shape, Type, Value, item};
+use offshoot_graph::{CacheRequest, Failure, Location, Op, Piece, Shape, Type, Value, item};
 use offshoot_treatment::{Cost, Failing, Fault, Hidden, Input, Memory, Output, Reads, Role, Skim, Treatment, Want};
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,6 +90,14 @@ fn digests_of(inputs: &[Input], mut from: Pos, ends: &[Pos]) -> Digests {
         from = end;
     }
     digests
+}
+
+/// If the node digests an input for `--reuse`, and that can only miss. The command needn't wait for its end then. Other items
+/// may wait for the digest of `shared` files.
+fn new_input_of_look_up(node: &Node, streams: &Streams) -> Option<StreamId> {
+    let step = &node.step().node;
+    let input = (Hidden::of(&step.op) == Some(Hidden::Extent) && step.args.is_empty()).then(|| node.inputs()[0])?;
+    Some(streams.stream_of(input)).filter(|&input| streams.head(input).provenance.is_new())
 }
 
 impl Execution {
@@ -190,10 +199,17 @@ impl Execution {
             && self.nodes[id].outs.iter().all(|&out| self.streams.is_unwanted(out))
             && !self.gives_risky_block(id)
         {
-            self.finish(id, End::Short, Default::default(), Cut::new());
+            let end = if self.nodes[id].step().duty == Duty::Cutoff { End::Full } else { End::Short };
+            self.finish(id, end, Default::default(), Cut::new());
             return Ok(false);
         }
         let Some(wants) = wants else { return Ok(false) };
+        if let Some(input) = new_input_of_look_up(&self.nodes[id], &self.streams) {
+            self.streams.set_eager(input, false);
+            self.streams.produce(out, [Piece::Data(item::to_bytes(&Value::string(CacheRequest::NEW_INPUT)))]);
+            self.finish(id, End::Full, Default::default(), Cut::new());
+            return Ok(false);
+        }
         if self.is_ahead_of_commit(id) {
             return Ok(false);
         }

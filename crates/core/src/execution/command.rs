@@ -832,7 +832,7 @@ impl Execution {
             let run = self.command(id);
             run.feeds[input] = feed;
             if run.cache_task == Some(CacheTask::Reuse) && run.feeds.iter().all(|&feed| feed == Feed::Over) {
-                self.order(id, CommandOrder::RestsOn(self.command_rests_on(id)));
+                self.order(id, CommandOrder::RestsOn(self.command_rests_on(id).noted()));
             }
             self.stamp_feed(id, input);
             if !self.withhold_key(id, input) {
@@ -854,7 +854,7 @@ impl Execution {
             CommandEvent::Hit { provenance, rested_on } => {
                 // The cache goes by its key alone, but what waits for a hit also waits for all that the hit has.
                 let rests_on = self.command_rests_on(id);
-                let others = if rests_on == rested_on { Provenance::NONE } else { rested_on.and(rests_on) };
+                let others = if rests_on.noted() == rested_on { Provenance::NONE } else { rested_on.and(rests_on) };
                 self.command(id).provenance = provenance.and(others);
                 self.note_start(id);
                 self.report_milestone(id, Milestone::Began);

@@ -61,7 +61,7 @@ impl Execution {
         match frame.plan.steps[step as usize].duty {
             Duty::Copy(wire) => frame.copies.get(&wire)?.store,
             Duty::Replay(wire) => frame.copies.get(&wire)?.replay(),
-            Duty::Own | Duty::Gate => Some(frame.nodes[step as usize]),
+            Duty::Own | Duty::Gate | Duty::Cutoff => Some(frame.nodes[step as usize]),
         }
     }
 

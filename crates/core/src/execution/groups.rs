@@ -381,7 +381,18 @@ impl Execution {
     fn frame_checkpoint<'a>(&self, frame: FrameId, of: impl Fn(u32) -> Option<&'a Arc<Checkpoint>>) -> Checkpoint {
         let plan = &self.frames[frame].plan;
         let at = |ends: &[Terminal]| ends.iter().map(|&end| position(of(end.step), end)).collect();
-        let (ins, outs) = (at(&plan.input_readers), at(&plan.output_producers));
+        let (mut ins, outs): (Vec<Pos>, _) = (at(&plan.input_readers), at(&plan.output_producers));
+        // The furthest reader says which items of a search count, and how much of an outer stream an item rests on.
+        let goes_by_furthest = Contents::SEARCH.with(Contents::WITNESSED, true);
+        for (number, step) in (0..).zip(&plan.steps[..plan.standing]) {
+            for (wire, &pos) in reads(&step.node).zip(of(number).into_iter().flat_map(|it| &it.ins)) {
+                let counts = plan.wires[wire as usize].risks.has(goes_by_furthest);
+                ins.get_mut(wire as usize)
+                    .filter(|seen| counts && seen.rank() < pos.rank())
+                    .into_iter()
+                    .for_each(|seen| *seen = pos);
+            }
+        }
         let marks = |end: &Terminal| of(end.step).map(|it| it.marks(end.port as usize)).unwrap_or_default();
         let variation = Variation::new(false, plan.output_producers.iter().map(marks));
         Checkpoint { ins, outs, variation, aligned: true, ..Checkpoint::default() }
@@ -401,20 +412,7 @@ impl Execution {
             }
         }
         let saved = frame.plan.outputs.iter().map(|&wire| self.streams.whole(frame.streams[wire as usize])).collect();
-        let mut checkpoint =
-            self.frame_checkpoint(id, |step| self.nodes[frame.nodes[step as usize]].checkpoints.last());
-        // The furthest reader of a search says which of its items count.
-        for node in frame.nodes.iter().map(|&node| &self.nodes[node]) {
-            let ins = node.checkpoints.last().into_iter().flat_map(|last| &last.ins);
-            for (wire, &pos) in reads(&node.step().node).zip(ins) {
-                let is_searched = frame.plan.wires[wire as usize].risks.has(Contents::SEARCH);
-                if let Some(seen) =
-                    checkpoint.ins.get_mut(wire as usize).filter(|seen| is_searched && seen.rank() < pos.rank())
-                {
-                    *seen = pos;
-                }
-            }
-        }
+        let checkpoint = self.frame_checkpoint(id, |step| self.nodes[frame.nodes[step as usize]].checkpoints.last());
         let mut uncaught = Uncaught::default();
         let lasts = frame.nodes.iter().filter_map(|&node| self.nodes[node].checkpoints.last());
         lasts.for_each(|last| uncaught.add(&last.uncaught));

@@ -127,7 +127,8 @@ impl Execution {
             return;
         }
         // An input that was stopped may yet be rolled back by a retry, and the scope then starts again.
-        let may_reopen = checkpoint.ins.iter().any(|pos| pos.end == End::Short);
+        let mut inputs = checkpoint.ins.iter().zip(&self.frames[id].plan.wires);
+        let may_reopen = inputs.any(|(pos, wire)| pos.end == End::Short || (wire.nondeterministic && !pos.ended()));
         if done && !self.flush.has_void() && !may_reopen && !self.may_run_again_in_part(id) {
             self.pass_updates(id, false);
             self.report_redone();

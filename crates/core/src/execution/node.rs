@@ -163,6 +163,10 @@ impl Execution {
         if self.spare_copy_of(id).is_some() {
             self.nodes[id].readers.iter().for_each(|&reader| self.streams.set_dispensable(reader));
         }
+        let around = if let Parent::Scope { node, .. } = self.frames[frame].parent { node } else { id };
+        if [id, around].iter().map(|&it| &self.nodes[it]).any(|it| it.plan.is_copy_of_cutoff(it.step())) {
+            self.nodes[id].readers.iter().for_each(|&reader| self.streams.set_passive(reader));
+        }
         self.restore(id);
         self.wake(id);
         id
@@ -279,7 +283,7 @@ impl Execution {
         let plan = node.plan.clone();
         let step = &plan.steps[node.index].node;
         let args = match plan.steps[node.index].duty {
-            Duty::Own | Duty::Gate => values.all(&step.args)?,
+            Duty::Own | Duty::Gate | Duty::Cutoff => values.all(&step.args)?,
             Duty::Copy(wire) | Duty::Replay(wire) => match self.copy_arguments(node.frame, wire) {
                 Some(args) => args,
                 None => return Ok(()),
@@ -399,13 +403,17 @@ impl Execution {
             self.note_contest_step(id);
         }
         let (count, reads_on) = (self.nodes[id].readers.len(), self.read_owed_inputs(id));
-        if self.nodes[id].done
-            || (reads_on && self.nodes[id].checkpoints.last().is_some_and(|last| last.done))
-            || (0..count).filter(|&at| self.streams.finish_reading(self.nodes[id].readers[at])).count() < count
+        let node = &self.nodes[id];
+        let has_read = |&(wire, &reader): &(u32, &ReaderId)| {
+            let is_witnessed = node.plan.wires[wire as usize].risks.has(Contents::WITNESSED);
+            self.streams.finish_reading(reader) || (is_witnessed && self.streams.has_stopped(reader))
+        };
+        if node.done
+            || (reads_on && node.checkpoints.last().is_some_and(|last| last.done))
+            || plan::reads(&node.step().node).zip(&node.readers).filter(has_read).count() < count
         {
             return;
         }
-        let node = &self.nodes[id];
         let State::Finished { state, sinks } = &node.state else { unreachable!("it has finished") };
         let saved = node.outs.iter().map(|&out| self.streams.whole(out)).collect();
         let mut checkpoint = Checkpoint {

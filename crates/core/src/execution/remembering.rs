@@ -164,7 +164,7 @@ impl Execution {
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
             identity: identity(spec, &self.needs_around(id), self.secrets.values()),
-            awaited: self.body_provenance(id),
+            awaited: self.body_provenance(id).noted(),
             cached_on: command.is_cached().then(offshoot_graph::platform),
             programs: spec.host_programs(),
         });
@@ -219,7 +219,7 @@ impl Execution {
         let outputs = memento
             .outputs
             .map(|digest| digest.map_or_else(|| StreamDigest::default().content(), |it| it.caught_up().content()));
-        let (rests_on, worked) = (self.command_rests_on(id), node.worked);
+        let (provenance, rests_on, worked) = (provenance.noted(), self.command_rests_on(id).noted(), node.worked);
         Some(Box::new(Finished { identity, provenance, rests_on, worked, inputs, outputs, small: memento.small }))
     }
 }

@@ -69,6 +69,9 @@ impl Contents {
     /// A source or an approval, whose answer may depend on what has appeared.
     pub const LOOKS_OUTSIDE: Self = Self(1 << 32);
 
+    /// Only of a graph's input: an `each` around the graph waits for its end, so a reader that stops needn't.
+    pub const WITNESSED: Self = Self(1 << 33);
+
     /// A command with `shared`.
     pub const SHARED: Self = Self(1 << 12);
 
@@ -82,6 +85,10 @@ impl Contents {
 
     pub(super) fn only(self, kinds: Self) -> Self {
         Self(self.0 & kinds.0)
+    }
+
+    pub(super) fn without(self, kinds: Self) -> Self {
+        Self(self.0 & !kinds.0)
     }
 
     pub fn with(self, kinds: Self, present: bool) -> Self {

@@ -6,6 +6,7 @@
 
 mod caching;
 mod contents;
+mod cutoffs;
 mod dependence;
 mod doubt;
 mod endless;
@@ -120,6 +121,8 @@ pub(crate) enum Duty {
     Own,
     /// It passes a sink's result on once that is settled, which is when the output is acknowledged.
     Gate,
+    /// See [`cutoffs`].
+    Cutoff,
     Copy(WireId),
     Replay(WireId),
 }

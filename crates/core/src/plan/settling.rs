@@ -61,7 +61,7 @@ pub(super) fn add_copies(plan: &mut Plan, mut plan_for: impl FnMut(&Shape, Duty)
     }
 }
 
-fn added(node: Node, duty: Duty, contents: Contents) -> Step {
+pub(super) fn added(node: Node, duty: Duty, contents: Contents) -> Step {
     let (group, after) = (None, None);
     Step {
         node,
@@ -110,7 +110,12 @@ pub(super) fn find_needs(plans: &mut [Plan]) {
 
 /// To settle `goal`, all that it is made from is committed. So whatever else reads any of that needs a copy.
 fn need_cone(plan: &mut Plan, goal: WireId) {
-    let cone = plan.cone([goal], |wire| plan.wires[wire as usize].copying.is_some_and(|it| !plan.is_gate(it.producer)));
+    let mut cone =
+        plan.cone([goal], |wire| plan.wires[wire as usize].copying.is_some_and(|it| !plan.is_gate(it.producer)));
+    // A cutoff goes with its producer, so that what is copied is its output.
+    for (at, cutoff) in plan.steps.iter().enumerate().filter(|(_, step)| step.duty == Duty::Cutoff) {
+        cone[at] |= plan.wires[cutoff.node.inputs[0] as usize].copying.is_some_and(|it| cone[it.producer as usize]);
+    }
     for wire in plan.wires_leaving(&cone) {
         let wire = &mut plan.wires[wire as usize];
         let Some(copying) = &mut wire.copying else { continue };
@@ -123,6 +128,12 @@ fn need_cone(plan: &mut Plan, goal: WireId) {
 }
 
 impl Plan {
+    /// Whether it is a copy that reads only as far as the program does.
+    pub fn is_copy_of_cutoff(&self, step: &Step) -> bool {
+        let Duty::Copy(wire) = step.duty else { return false };
+        self.wires[wire as usize].copying.is_some_and(|it| self.steps[it.producer as usize].duty == Duty::Cutoff)
+    }
+
     fn is_gate(&self, step: u32) -> bool {
         self.steps[step as usize].duty == Duty::Gate
     }

@@ -4,7 +4,10 @@ use super::contents::Inventory;
 use super::doubt::{self, Doubt};
 use super::rewrite::Draft;
 use super::setbacks::{self, Setback};
-use super::{Contents, Duty, Plan, PlanId, Step, Wire, caching, endless, groups, reads, realigning, risks, settling};
+use super::{
+    Contents, Duty, Need, Plan, PlanId, Step, Wire, caching, cutoffs, endless, groups, reads, realigning, risks,
+    settling,
+};
 use offshoot_graph::{Graph, GraphId, Node, Op, Place, Program, Shape, Type};
 use offshoot_treatment::{Hidden, Registry, Role};
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,6 +95,7 @@ pub(crate) fn plan(program: Program, registry: &Registry, single: bool) -> Vec<A
         plans.push(planner.specialise(graph, &context));
     }
     settling::find_needs(&mut plans);
+    planner.add_cutoffs(&mut plans);
     super::perishing::find(&mut plans);
     super::opening::find(&mut plans, 1 + usize::from(program.finally.is_some()), registry, single);
     (0..).zip(plans).map(|(id, plan)| Arc::new(Plan { digest: plan.compute_digest(id), ..plan })).collect()
@@ -210,6 +214,24 @@ impl Planner<'_> {
             }
         }
         settling::add_copies(plan, |shape, duty| self.copier(shape, duty));
+    }
+
+    fn add_cutoffs(&mut self, plans: &mut [Plan]) {
+        let cutoffs::Cutoffs { streams, anchors } = cutoffs::find(plans);
+        for streams in streams.chunk_by(|one, next| one.0 == next.0) {
+            let plan = &mut plans[streams[0].0];
+            plan.steps.truncate(plan.standing);
+            plan.groups.clear();
+            streams.iter().for_each(|&(_, stream)| cutoffs::add(plan, stream));
+            settling::add_copies(plan, |shape, duty| self.copier(shape, duty));
+            groups::find(plan);
+        }
+        if !streams.is_empty() {
+            settling::find_needs(plans);
+        }
+        for (id, wire) in anchors {
+            plans[id].wires[wire as usize].copying.iter_mut().for_each(|copying| copying.need = Need::Copy);
+        }
     }
 
     fn copier(&mut self, shape: &Shape, duty: Duty) -> PlanId {
@@ -485,6 +507,14 @@ impl Planner<'_> {
     }
 
     fn plan_bodies(&mut self, node: &mut Node, mut context: Context, wires: &[Wire]) {
+        if matches!(node.op, Op::Each { .. }) {
+            context.input_risks[0] = context.input_risks[0].without(Contents::WITNESSED);
+            for (risks, &outer) in context.input_risks.iter_mut().zip(&node.inputs).skip(1) {
+                let outer = &wires[outer as usize];
+                *risks =
+                    risks.with(Contents::WITNESSED, outer.nondeterministic && matches!(*outer.shape, Shape::Stream(_)));
+            }
+        }
         match &mut node.op {
             Op::Scope { body, .. } => *body = self.id(*body, context),
             Op::If { then, otherwise, .. } => {

@@ -50,6 +50,7 @@ impl Streams {
             is_new: false,
             is_spare: false,
             is_dispensable: false,
+            is_passive: false,
             mode: Mode::Unsought,
             pos: Pos::START,
             pin: 0,
@@ -116,6 +117,11 @@ impl Streams {
     pub fn stop_at(&mut self, id: ReaderId, pos: Pos) {
         self.seek(id, pos);
         self.set_mode(id, Mode::Stopped);
+        // Or an inbound stream would be fetched again from there.
+        let stream = &self.streams[self.readers[id].stream];
+        if stream.nondeterministic && !pos.ended() && pos.offset <= stream.head.offset {
+            self.check_reader(id);
+        }
     }
 
     /// The reader will seek again, so all that the stream has is kept for it.
@@ -150,6 +156,10 @@ impl Streams {
 
     pub fn set_dispensable(&mut self, id: ReaderId) {
         self.readers[id].is_dispensable = true;
+    }
+
+    pub fn set_passive(&mut self, id: ReaderId) {
+        self.readers[id].is_passive = true;
     }
 
     pub fn set_tentative(&mut self, id: ReaderId, is_tentative: bool) {
@@ -477,10 +487,16 @@ impl Streams {
         false
     }
 
+    /// Whether the reader wants no more, and what it has taken is of the present attempt.
+    pub fn has_stopped(&self, id: ReaderId) -> bool {
+        let reader = &self.readers[id];
+        reader.mode == Mode::Stopped && reader.check == Check::Good && !self.streams[reader.stream].is_claimed
+    }
+
     /// Whether the stream has readers, and none needs its producer to go on.
     pub fn is_unwanted(&self, id: StreamId) -> bool {
         let stream = &self.streams[id];
-        let mut readers = self.counted_readers(id).peekable();
+        let mut readers = self.counted_readers(id).filter(|reader| !reader.is_passive).peekable();
         readers.peek().is_some()
             && readers.all(|reader| {
                 reader.mode == Mode::Stopped
@@ -496,9 +512,12 @@ impl Streams {
             && self.counted_readers(id).any(|reader| stream.is_block() || reader.waiting == Waiting::Data)
     }
 
-    /// Those that count and haven't stopped, or `None` if the stream has no reader that counts.
+    /// Those that count and may ask for more, or `None` if the stream has no reader that counts.
     pub fn live_readers(&self, id: StreamId) -> Option<Vec<ReaderId>> {
-        let is_live = |&reader: &ReaderId| self.readers[reader].counts() && self.readers[reader].mode != Mode::Stopped;
+        let is_live = |&id: &ReaderId| {
+            let reader = &self.readers[id];
+            reader.counts() && reader.mode != Mode::Stopped && !reader.is_passive
+        };
         self.counted_readers(id).next().map(|_| self.streams[id].readers.iter().copied().filter(is_live).collect())
     }
 

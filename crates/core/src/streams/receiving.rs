@@ -103,6 +103,7 @@ impl Streams {
         {
             self.restart_at(id, start);
             self.streams[id].presumed = self.streams[id].nondeterministic && start.ended();
+            self.streams[id].is_claimed = start != Pos::START;
             self.check_readers(id);
         }
         let (channel, credit) = (self.outbox.new_id(), self.credit(id));
@@ -223,6 +224,11 @@ impl Streams {
                     channel.next_batch += 1;
                     channel.owes_confirmation |= batch.confirm;
                     let (producer, settled) = (channel.producer, batch.settled);
+                    if std::mem::take(&mut self.streams[id].is_claimed) {
+                        let stopped =
+                            self.streams[id].readers.iter().filter(|&&it| self.readers[it].mode == Mode::Stopped);
+                        self.events.extend(stopped.copied().map(Event::Readable));
+                    }
                     if let Err(why) = self.take_batch(id, batch) {
                         self.lose_source(id);
                         self.events.push_back(Event::Refused(producer, why));

@@ -2,7 +2,7 @@
 
 use super::buffer::{Found, Part};
 use super::stream::Deposit;
-use super::{Check, Event, Mode, ReaderId, Remaking, StreamId, Streams, Waiting, parcels};
+use super::{Check, Event, Mode, Reader, ReaderId, Remaking, StreamId, Streams, Waiting, parcels};
 use crate::checkpoints::{End, Pos};
 use offshoot_graph::{Piece, item};
 use std::time::Duration;
@@ -37,34 +37,39 @@ fn is_inside_item(items: &[u8], offset: u64) -> bool {
 
 impl Streams {
     pub(super) fn check_readers(&mut self, stream: StreamId) {
-        for at in 0..self.streams[stream].readers.len() {
-            let id = self.streams[stream].readers[at];
-            let reader = &self.readers[id];
-            if reader.check == Check::Good || !matches!(reader.mode, Mode::Active | Mode::Stopped) {
-                continue;
+        _ = (0..self.streams[stream].readers.len()).all(|at| self.check_reader(self.streams[stream].readers[at]));
+    }
+
+    /// Says whether the stream is still of use.
+    pub(super) fn check_reader(&mut self, id: ReaderId) -> bool {
+        let Reader { stream, pos, check, mode, .. } = self.readers[id];
+        if check == Check::Good || !matches!(mode, Mode::Active | Mode::Stopped) {
+            return true;
+        }
+        match self.judge(id) {
+            Verdict::NotYet => {}
+            Verdict::Agrees => {
+                self.readers[id].check = Check::Good;
+                self.events.push_back(Event::Readable(id));
+                if self.is_nondeterministic(stream) && self.settled_rank(stream) > 0 {
+                    self.events.push_back(Event::Checked(id));
+                }
             }
-            let pos = reader.pos;
-            match self.judge(id) {
-                Verdict::NotYet => {}
-                Verdict::Agrees => {
-                    self.readers[id].check = Check::Good;
-                    self.events.push_back(Event::Readable(id));
-                    if self.is_nondeterministic(stream) && self.settled_rank(stream) > 0 {
-                        self.events.push_back(Event::Checked(id));
-                    }
-                }
-                Verdict::Stale(offset) => self.roll_back_reader(id, offset),
-                Verdict::Differs if self.streams[stream].nondeterministic => {
-                    let mut barriers = self.streams[stream].barriers.iter().map(|barrier| barrier.offset);
-                    // It isn't sent the barrier at which it sought, and what is before that may be acknowledged.
-                    let sought = self.streams[stream].buffer.base().filter(|_| self.is_inbound(stream));
-                    let offset = barriers.rfind(|&offset| pos.is_past(offset));
-                    let offset = offset.or(sought.filter(|&offset| offset < pos.offset));
-                    self.roll_back_reader(id, offset.unwrap_or(0));
-                }
-                Verdict::Differs => return self.events.push_back(Event::Diverged(stream)),
+            Verdict::Stale(offset) => self.roll_back_reader(id, offset),
+            Verdict::Differs if self.streams[stream].nondeterministic => {
+                let mut barriers = self.streams[stream].barriers.iter().map(|barrier| barrier.offset);
+                // It isn't sent the barrier at which it sought, and what is before that may be acknowledged.
+                let sought = self.streams[stream].buffer.base().filter(|_| self.is_inbound(stream));
+                let offset = barriers.rfind(|&offset| pos.is_past(offset));
+                let offset = offset.or(sought.filter(|&offset| offset < pos.offset));
+                self.roll_back_reader(id, offset.unwrap_or(0));
+            }
+            Verdict::Differs => {
+                self.events.push_back(Event::Diverged(stream));
+                return false;
             }
         }
+        true
     }
 
     fn judge(&mut self, id: ReaderId) -> Verdict {
@@ -103,6 +108,10 @@ impl Streams {
         if pos.ended() || pos.offset == head.offset {
             return verdict(pos == head.with_end(End::NotYet));
         }
+        // A reader that has stopped needs no data, and the stamp says which attempt it read.
+        if stopped && self.pos_at(stream_id, pos.offset).is_none() {
+            return verdict(stream.marks.stamp(pos) == pos);
+        }
         if self.pos_at(stream_id, pos.offset).is_none() && self.awaits_chunk_at(stream_id, pos.offset) {
             return Verdict::NotYet;
         }
@@ -110,7 +119,6 @@ impl Streams {
             Some(actual) => verdict(actual == pos),
             None => match self.streams[stream_id].buffer.find(pos.offset) {
                 Found::Cells(..) => Verdict::Differs,
-                Found::Missing if stopped => Verdict::Differs,
                 Found::Missing => Verdict::NotYet,
                 Found::OnDisk(page) => {
                     self.load_page(stream_id, page);
@@ -233,7 +241,7 @@ impl Streams {
 
     fn cut_back(&mut self, id: StreamId, keep: Pos, head: Pos) {
         let stream = &mut self.streams[id];
-        (stream.log, stream.withheld) = (None, None);
+        (stream.log, stream.withheld, stream.is_claimed) = (None, None, false);
         stream.buffer.truncate(keep.bare(), &mut self.spool.dropped);
         stream.marks = stream.marks.up_to(head);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}

@@ -188,11 +188,13 @@ impl Streams {
         let reader = &self.readers[id];
         let (stream, from) = (reader.stream, reader.pos);
         if reader.mode == Mode::Stopped {
-            // A consumer that sought the very end is told that it was right.
+            // A consumer that has stopped where it sought is told that it was right.
             let ended = self.streams[stream].nondeterministic
                 && self.finish_reading(id)
                 && (self.readers[id].pos != from || sent == 0);
-            return ended.then(|| Batch { end: Some(self.readers[id].pos), confirm: true, ..Batch::default() });
+            let agrees = self.streams[stream].nondeterministic && sent == 0 && from.offset > 0 && !from.ended();
+            let last = ended.then(|| Batch { end: Some(self.readers[id].pos), confirm: true, ..Batch::default() });
+            return last.or_else(|| (agrees && self.has_stopped(id)).then(Batch::default));
         }
         if from.ended() {
             return None;
@@ -276,7 +278,12 @@ impl Streams {
         if announced > credit.admitted && !credit.stopped {
             return Need::Unsure;
         }
-        // A consumer that is ahead has said all that it can, and each answer would only bring the next question.
+        // It waits for data that has yet to be sent, and each answer would only bring the next question.
+        let sent = self.readers[id].pos;
+        if credit.need == Need::Next && credit.received == sent && sent.offset < head.offset {
+            return Need::Unsure;
+        }
+        // A consumer that is ahead has said all that it can too.
         if insists || credit.need != Need::Next || credit.received.offset <= head.offset {
             self.outbox.send(consumer, Body::Downstream { channel, news: Downstream::Ask { insists } });
         }

@@ -49,8 +49,10 @@ pub(super) struct Stream {
     pub readers: Vec<ReaderId>,
     /// After all that has been produced.
     pub head: Pos,
-    /// Whether `head` is only what a reader claims, until the producer on another engine confirms it.
+    /// Whether the end at `head` is only what a reader claims, until the producer on another engine confirms it.
     pub presumed: bool,
+    /// The same wherever `head` is. A reader may wait there for data, but can't finish.
+    pub is_claimed: bool,
     /// If it is being made again, and may differ.
     #[serde(skip)]
     pub withheld: Option<Box<Withheld>>,
@@ -211,6 +213,8 @@ pub(super) struct Reader {
     pub is_spare: bool,
     /// Nothing is made again for it.
     pub is_dispensable: bool,
+    /// It takes what is made for the others, and asks for no more.
+    pub is_passive: bool,
     pub check: Check,
     pub waiting: Waiting,
     /// The step must go back to a checkpoint at or before this offset.
@@ -246,6 +250,7 @@ impl Stream {
             readers: Vec::new(),
             head: Pos::START,
             presumed: false,
+            is_claimed: false,
             withheld: None,
             buffer: Buffer::default(),
             marks: Marks::default(),

@@ -39,6 +39,8 @@ pub struct CacheRequest {
 
 impl CacheRequest {
     pub const MISS: i64 = 1;
+    /// Stands for the digest of an input that rests on an attempt of this run. `--reuse` has no result for that.
+    pub const NEW_INPUT: &str = "new";
 
     /// Whether it has needs that only an orchestrator matches.
     pub fn asks_for_kind_of_host(&self) -> bool {

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A 62-bit hash of some attempts. One more bit says whether only a part of what they gave was waited for, and another
-/// whether no later run can rest on them all.
+/// A 61-bit hash of some attempts. One more bit says whether only a part of what they gave was waited for, another
+/// whether no later run can rest on them all, and a third whether this run has made any of them.
 ///
 /// A step that only passes data on leaves it as it is. So it is the same however a run is planned and placed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -11,14 +11,15 @@ pub struct Provenance(u64);
 
 const PARTIAL: u64 = 1;
 const TRANSIENT: u64 = 2;
-const FLAGS: u64 = PARTIAL | TRANSIENT;
+const NEW: u64 = 4;
+const FLAGS: u64 = PARTIAL | TRANSIENT | NEW;
 
 impl Provenance {
     pub const NONE: Self = Self(0);
 
     /// Of one attempt, which no other of any run shares.
     pub fn unique(engine_nonce: u64, number: u64) -> Self {
-        Self::hash(engine_nonce, number)
+        Self(Self::hash(engine_nonce, number).0 | NEW)
     }
 
     /// Of what rests on both, in this order.
@@ -38,7 +39,7 @@ impl Provenance {
 
     /// Of what waited for a value with this digest. Another value may have been cut from another part of an output.
     pub fn by_way_of(self, digest: u64) -> Self {
-        if self == Self::NONE { self } else { Self::hash(self.0, digest).transient_if(self.is_transient()) }
+        if self == Self::NONE { self } else { Self(Self::hash(self.noted().0, digest).0 | self.0 & (TRANSIENT | NEW)) }
     }
 
     /// Of an attempt whose result no later run can take.
@@ -48,6 +49,16 @@ impl Provenance {
 
     pub fn is_transient(self) -> bool {
         self.0 & TRANSIENT != 0
+    }
+
+    /// Whether it rests on an attempt of this run, as no result of an earlier one does.
+    pub fn is_new(self) -> bool {
+        self.0 & NEW != 0
+    }
+
+    /// As another run is to find it.
+    pub fn noted(self) -> Self {
+        Self(self.0 & !NEW)
     }
 
     pub fn to_bytes(self) -> [u8; 8] {
@@ -87,5 +98,13 @@ mod tests {
         let transient = b.transient_if(true);
         assert!([a.and(transient), transient.by_way_of(1), transient.partial()].iter().all(|it| it.is_transient()));
         assert!(!all.iter().any(|it| it.is_transient()));
+    }
+
+    #[test]
+    fn what_is_noted_is_what_a_run_that_takes_the_attempts_works_out() {
+        let (a, b) = (Provenance::unique(1, 2), Provenance::unique(2, 1));
+        let waits = |a: Provenance, b: Provenance| a.by_way_of(1).and(b.partial());
+        assert_eq!(waits(a, b).noted(), waits(a.noted(), b.noted()));
+        assert!(waits(a, b.noted()).is_new() && waits(a.noted(), b).is_new() && !waits(a, b).noted().is_new());
     }
 }

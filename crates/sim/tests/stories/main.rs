@@ -14,6 +14,7 @@ mod feeding;
 mod following;
 mod gpus;
 mod guessing;
+mod hidden_readers;
 mod jammed_pools;
 mod linking;
 mod links;

@@ -377,3 +377,21 @@ fn a_run_goes_on_reusing_after_its_own_root_was_killed() {
     folder.resume(&state, "").succeeds();
     assert_eq!((["a", "b", "c"].map(|name| folder.tally(name)), folder.text("out")), ([1, 3, 1], "1\nnew\n1\n".into()));
 }
+
+#[test]
+fn a_command_does_not_wait_for_the_end_of_an_input_that_is_made_anew() {
+    // Its output is too large to be kept, so the server runs again whether or not it could be reused.
+    for files in ["", r#", files: read_files("src")"#] {
+        let program = format!(
+            r#"treatment main() {{
+                let server = sh('''echo up; cd "$LC_TEST_FOLDER"; until rm quit; do sleep .1; done; head -c 5000000 /dev/zero'''{files})
+                server | sh('''read -r ready; touch "$LC_TEST_FOLDER/quit"; wc -c; tally client''') | write("out")
+            }}"#
+        );
+        let folder = Folder::new();
+        folder.write("src", "");
+        let first = folder.run(&program, "");
+        folder.run(&program, &format!("--reuse {}", first.state));
+        assert_eq!(folder.tally("client"), 2);
+    }
+}

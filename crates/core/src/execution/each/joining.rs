@@ -186,6 +186,9 @@ impl Execution {
         if !is_firm {
             self.hurry_if_awaited(id, self.items_reader(id));
         }
+        let has_ended = |&outer: &ReaderId| self.streams.head(self.streams.stream_of(outer)).ended();
+        let mut outer = self.nodes[id].inputs().iter().enumerate().skip(1);
+        let is_firm = is_firm && outer.all(|(input, reader)| !self.is_revocable(id, input) || has_ended(reader));
         if !self.each(id).stopping {
             self.nodes[id].outs.iter().for_each(|&out| self.streams.checkpoint_barrier(out, is_firm));
         }
@@ -251,14 +254,14 @@ impl Execution {
         }
     }
 
-    /// Records how a nondeterministic outer connection ended for the first item, so that the node hears if that is
-    /// rolled back. A later item can see another end only after such a rollback, which takes all the items back. Of a search, it
-    /// records the furthest that any item has read.
+    /// Records the furthest that any item has read of an outer connection, so that the node hears if that is rolled back.
+    /// Of a search, it also says which items count.
     fn witness(&mut self, reader: ReaderId, seen: Pos) {
         let stream = self.streams.stream_of(reader);
+        let is_further = seen.rank() > self.streams.pos(reader).rank();
         let is_news = match self.streams.is_nondeterministic(stream) {
-            true => self.streams.is_idle(reader),
-            false => self.streams.is_from_search(stream) && seen.rank() > self.streams.pos(reader).rank(),
+            true => is_further || self.streams.is_idle(reader),
+            false => is_further && self.streams.is_from_search(stream),
         };
         if is_news {
             self.streams.stop_at(reader, seen);

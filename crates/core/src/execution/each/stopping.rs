@@ -214,6 +214,10 @@ impl Execution {
 
     /// What the node needs of its items, or of an item's output.
     pub(in crate::execution) fn need_of_each(&mut self, id: NodeId, reader: ReaderId, trace: &mut Trace) -> Need {
+        // An item that has yet to start will ask for itself.
+        if self.each(id).keepers.contains(&reader) {
+            return Need::Unsure;
+        }
         if self.runs_every_item(id) {
             return self.need_of_frame(self.nodes[id].frame, trace);
         }
@@ -261,9 +265,11 @@ impl Execution {
             return Need::All;
         }
         let joins: Vec<_> = each.items[0].joins.iter().map(|join| join.reader).collect();
-        // A reader that an earlier attempt gave more can't say what it needs, so nothing would be joined for it.
-        let waits =
-            |&(&out, join): &(&StreamId, _)| self.streams.is_drained(join) || self.streams.has_reader_ahead(out);
+        // A search joins nothing of an item until that is needed. Nor is anything joined for a reader that an earlier attempt
+        // gave more.
+        let waits = |&(&out, join): &(&StreamId, _)| {
+            self.search(id).is_some() || self.streams.is_drained(join) || self.streams.has_reader_ahead(out)
+        };
         let waiting = results.iter().zip(joins).filter(waits).map(|(&out, _)| out);
         self.need_of_any(&waiting.collect::<Vec<_>>(), trace).at_most_next()
     }
