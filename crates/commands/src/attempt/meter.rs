@@ -129,7 +129,7 @@ impl Attempt {
 
     fn disk_verdict(&self) -> Step<()> {
         let Some((bytes, limit)) = self.disk_excess.get().zip(self.spec.limits.disk) else { return Ok(()) };
-        Err(CommandOutcome::OverLimit(format!(
+        Err(CommandOutcome::OverRequest(format!(
             "it passed its engine's `disk` of {}: the commands there had {} MiB. Ask for more",
             crate::mebibytes(limit),
             bytes.div_ceil(1 << 20)

@@ -389,6 +389,7 @@ impl Attempt {
                 CommandOutcome::Lost
                 | CommandOutcome::Killed
                 | CommandOutcome::OverLimit(_)
+                | CommandOutcome::OverRequest(_)
                 | CommandOutcome::Trouble(_),
             ) => result,
             _ => emitted.flatten().and(result),

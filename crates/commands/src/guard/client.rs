@@ -389,7 +389,8 @@ impl Process {
             Some(report) = reports.recv() => match report {
                 Report::Killed(breach) => {
                     *lock(&self.guard.last_breach) = Some(breach);
-                    Err(CommandOutcome::OverLimit(breach.to_string()))
+                    let is_of_request = matches!(breach, Breach::OverMemory(_));
+                    Err(if is_of_request { CommandOutcome::OverRequest } else { CommandOutcome::OverLimit }(breach.to_string()))
                 }
                 Report::KilledByAnother => Err(CommandOutcome::Killed),
                 report => Ok(report),

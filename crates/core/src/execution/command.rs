@@ -421,9 +421,10 @@ impl Execution {
         let (predates_blocks, run) = (self.predates_blocks(id), self.command(id));
         let reason = match outcome {
             CommandOutcome::TimedOut(_) => Some(TIMED_OUT.into()),
-            CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) => {
-                Some(why.clone())
-            }
+            CommandOutcome::Failed(why)
+            | CommandOutcome::OverLimit(why)
+            | CommandOutcome::OverRequest(why)
+            | CommandOutcome::Trouble(why) => Some(why.clone()),
             _ => None,
         };
         let (outcome, exit_code) = match *outcome {
@@ -432,9 +433,10 @@ impl Execution {
             CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
             CommandOutcome::Lost if run.is_interrupted => (CommandEnding::Stopped, None),
             CommandOutcome::Lost | CommandOutcome::Killed => (CommandEnding::Lost, None),
-            CommandOutcome::Failed(_) | CommandOutcome::OverLimit(_) | CommandOutcome::Trouble(_) => {
-                (CommandEnding::Failed, None)
-            }
+            CommandOutcome::Failed(_)
+            | CommandOutcome::OverLimit(_)
+            | CommandOutcome::OverRequest(_)
+            | CommandOutcome::Trouble(_) => (CommandEnding::Failed, None),
         };
         if std::mem::take(&mut run.is_announced) {
             let is_success = outcome == CommandEnding::Succeeded && exit_code == Some(0);
@@ -985,6 +987,12 @@ impl Execution {
             CommandOutcome::Lost | CommandOutcome::Killed => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
             CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::OverRequest(why) => {
+                return self.fail(Outcome {
+                    recurs: true,
+                    ..super::node::outcome(&self.node_name(id), Fault::OverLimit(why))
+                });
+            }
             CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
             CommandOutcome::TimedOut(code) => (code, TIMED_OUT.into()),

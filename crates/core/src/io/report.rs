@@ -172,7 +172,7 @@ pub struct Outcome {
     pub exit_code: Option<i64>,
     pub engine_seconds: f64,
     pub bytes_redone: u64,
-    /// Whether the program itself failed on its data, as it would again after a `resume`.
+    /// Whether the program itself failed, on its data or its own limits, as it would again after a `resume`.
     #[serde(default)]
     pub recurs: bool,
     /// Whether `finally` may have undone a step that a command waits for. `resume` wouldn't repeat that step.

@@ -92,4 +92,6 @@ pub enum CommandOutcome {
     Lost,
     /// Its own process died of a SIGKILL that the guard didn't send. The system doesn't tell who did.
     Killed,
+    /// As `OverLimit`, for the `memory` or the `disk` that the program has asked for. A `resume` would ask for the same.
+    OverRequest(String),
 }

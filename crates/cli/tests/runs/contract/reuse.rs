@@ -171,6 +171,9 @@ fn a_failure_that_would_recur_advises_a_new_run() {
             assert!(text.contains(&format!("--reuse {}", failed.state)) && !text.contains("offshoot resume"), "{text}");
         }
     }
+    let greedy =
+        folder.start_body(r#"sh("head -c 9000000 /dev/urandom > big") on engine(disk: 1MiB)"#, "").ends("over_limit");
+    assert!(greedy.stderr.contains("--reuse") && !greedy.stderr.contains("offshoot resume"), "{}", greedy.stderr);
     for body in [r#"sh("exit 1")"#, r#"read("missing") | write("o")"#, r#"exec(["no-such-program"])"#] {
         assert!(folder.start_body(body, "").ends("failed").stderr.contains("offshoot resume"), "{body}");
     }
