@@ -22,3 +22,20 @@ holds what is lacking and will end.
 - **A lost engine's host comes last** for that run, for ten minutes. An earlier try marked hosts when an engine was released as
   `silent`, and failed: that flag is set only when places are scarce, and the understudy is asked for before any release. The run now
   says `shun` before it asks. The black hole's case ends in 33 s, of which 30 s is the link's own patience.
+
+## Paths and room
+
+- **`same_path`.** The slot says which run has it. A wait for the same run is excused, unless the step is `live`, or its input has
+  filled its share of the disk: only then does it hold its producer back, and so can be part of a circle. The deadline ends such a
+  circle and doesn't prevent it. Taking paths in the program's order would, but needs the plan in the runner of commands. The cost:
+  a run no longer waits over the deadline for another run's long build.
+- **A service's full disk.** A run's waits add up, since each try frees its own files and so looks like a fresh start. Only more
+  room than it has ever had renews the deadline. The cost: a disk that stays full for longer ends the runs that it has stopped.
+
+## Two waits that are now refusals
+
+- **A process that can't be killed.** Half a second after a lost command's SIGKILL, the guard looks for one that refuses signals. The
+  engine may be dead, so it also writes a note in the engine's folder, which the supervisor adds to `exited`. What a successful
+  command leaves behind isn't reported, since nothing replaces it.
+- **`resume` with a pipe**, when the saved input had ended. Refusing only a pipe that stays silent for a while would have kept more
+  scripts working, but a slow producer would then fail by timing.

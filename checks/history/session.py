@@ -29,6 +29,9 @@ EARLIER_STATE = "earlier.state"
 
 
 class Session:
+    # The binary of an earlier release, if one takes part. It lacks newer options.
+    _released = ""
+
     def __init__(self, binary: str, plan: Plan) -> None:
         self.plan = plan
         self.history = History(plan.name, plan.settings, plan.workload.sinks, plan.workload.traits)
@@ -198,6 +201,8 @@ class Session:
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
         supply = [*self._supply(1 if starved else self.plan.refuse), f"--deadline={deadline * 1000:.0f}ms"]
+        if arguments[0] == "resume" and self.observer.binary != self._released:
+            supply.append("--compare-stdin")
         index = len(self.history.roots)
         root = Root(0, time.time(), deadline if starved else None)
         root.has_failing_step = "keep_going" in self.history.traits and not MENDED.exists()

@@ -1,15 +1,10 @@
 # oversized-served-run-waits
 
-Status: open
-Part: 2
-Summary: A served run needs more scratch room than the whole disk has. Since the disk is over half full, the run never ends, and keeps its place from a small run behind it.
+Status: fixed
 
 - **Found by** a model.
 - **How it showed.** A served run needs more scratch room than the whole disk has. Since the disk is over half full, the run
   never ends, and keeps its place from a small run behind it.
-- **Likely cause.** crates/service/src/room.rs:83. A run is given up only if its end leaves most of the disk free.
-- **Elsewhere.** none seen.
-- **Tried.** Nothing yet.
-- **A fix to try.** free the place of a run that waits for room, and end one that has failed several times with the same
-  room.
-- **Test.** `checks/open-bugs/tests/oversized-served-run-waits`, which is expected to fail.
+- **Cause.** A run was given up only if its end left most of the disk free.
+- **Fix.** The wait has the run's `--deadline`. It keeps its place until then. See [the rule](../rule-deadlines.md).
+- **Test.** `a_run_that_never_fits_beside_other_files_ends_at_its_deadline`, in `crates/cli/tests/service/interruptions.rs`.

@@ -183,7 +183,8 @@ impl Child<'_> {
             let line = present.lock().clone().expect("an engine has a root before it has a command");
             line(step, request, is_wanted)
         });
-        runner.keep_folders(Host { bases, store, memory_bytes: membership.memory_bytes }, line);
+        let (run, deadline) = (settings.step_seed, settings.policy.deadline);
+        runner.keep_folders(Host { bases, store, memory_bytes: membership.memory_bytes, run, deadline }, line);
         Ok((runner, tapes))
     }
 

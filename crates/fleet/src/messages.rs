@@ -95,9 +95,7 @@ pub enum DormancyOrder {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
     /// It has a place, and is starting. Its arrival implies this.
-    Accepted {
-        engine: EngineId,
-    },
+    Accepted { engine: EngineId },
     /// It waits for a place that the engines `among` these (see [`is_among`]) compete for.
     Queued {
         engine: EngineId,
@@ -107,25 +105,18 @@ pub enum Notice {
         holders: Option<BTreeSet<EngineId>>,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
-    Refused {
-        engine: EngineId,
-        reason: String,
-        permanent: bool,
-    },
+    Refused { engine: EngineId, reason: String, permanent: bool },
     Exited {
         engine: EngineId,
         reason: String,
+        /// Names a process of its commands that could not be killed. The run fails, or that would work beside its replacement.
+        survivor: Option<String>,
     },
     /// Another run needs room. The run gives back its idle engines `among` these or, if there are none, one whose
     /// priority is at most `up_to`.
-    Reclaim {
-        among: Needs,
-        up_to: Priority,
-    },
+    Reclaim { among: Needs, up_to: Priority },
     /// These engines of the run hold the only room for an essential one, and would fit elsewhere.
-    InTheWay {
-        engines: Vec<EngineId>,
-    },
+    InTheWay { engines: Vec<EngineId> },
 }
 
 /// What the broker's caller must do.

@@ -94,7 +94,7 @@ fn an_engine_that_the_orchestrator_forgot_works_on() {
     let mut story = Story::new();
     let engine = story.place(step(1));
     assert_eq!(story.notice(Notice::Refused { engine, reason: "unknown".into(), permanent: false }), []);
-    let exited = Notice::Exited { engine, reason: "killed".into() };
+    let exited = Notice::Exited { engine, reason: "killed".into(), survivor: None };
     assert_eq!(story.notice(exited.clone()), [Decision::Exited { engine, reason: "killed".into() }]);
     assert_eq!(story.notice(exited), []);
 }

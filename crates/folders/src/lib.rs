@@ -28,6 +28,6 @@ mod wish;
 pub use blobs::{BLOB_BYTES, STORED_BLOB_BYTES_MAX};
 pub use products::{Caution, Products};
 pub use protocol::{Digest, Head, Line, Opened, Reply, Request, hex};
-pub use slot::{clear_abandoned, step_digits, sweep};
+pub use slot::{Holder, clear_abandoned, step_digits, sweep};
 pub use visit::{Host, Visit};
 pub use wish::{Command, Wish};

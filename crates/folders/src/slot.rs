@@ -3,6 +3,7 @@
 //! | Entry | Holds |
 //! |---|---|
 //! | `lock` | Nothing. It is locked while a command uses the slot |
+//! | `run` | The run whose `same_path` command took it last |
 //! | `at` | That command's `work`, `home` and `tmp` |
 //! | `aside` | What its container must not see |
 //! | `kept` | The folders, between commands |
@@ -33,6 +34,7 @@ const FOREIGN: &str = "foreign";
 const HASHES: &str = "hashes";
 const UNSYNCED: &str = "unsynced";
 const SCOPE: &str = "scope";
+const RUN: &str = "run";
 const DROPS: &str = "drops";
 const HASHES_FORMAT: &str = "offshoot slot hashes 4";
 const KEY_DIGITS: usize = 16;
@@ -45,6 +47,13 @@ const TICK_MS_MAX: usize = 11;
 const STEP_NS_MIN: i64 = 1000;
 const CLOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// Whose command has a step's `same_path`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holder {
+    OwnRun,
+    Another,
+}
+
 pub struct Slot {
     pub folder: PathBuf,
     /// Empty unless it was taken for a command.
@@ -54,13 +63,28 @@ pub struct Slot {
 }
 
 impl Slot {
-    /// The step's slot of this number, unless it is in use. `base` may be a folder that anybody can write in.
-    pub fn take(base: &Path, key: &Digest, number: u32) -> io::Result<Option<Self>> {
+    fn folder_of(base: &Path, key: &Digest, number: u32) -> PathBuf {
         let named = |number: u64| base.join(format!("{PREFIX}{}-{number}", &step_digits(key)[..KEY_DIGITS]));
         let mut folder = named(number.into());
         if folder.symlink_metadata().is_ok_and(|found| !offshoot_os::is_own_file(&found)) {
             folder = named((u64::from(offshoot_os::own_user()) + 1) * u64::from(SLOTS_MAX) + u64::from(number));
         }
+        folder
+    }
+
+    /// The step's first slot, or else whether this same run has it.
+    pub fn take_first(base: &Path, key: &Digest, run: &Digest) -> io::Result<Result<Self, Holder>> {
+        let Some(slot) = Self::take(base, key, 0)? else {
+            let is_own = fs::read(Self::folder_of(base, key, 0).join(RUN)).is_ok_and(|holder| holder == run);
+            return Ok(Err(if is_own { Holder::OwnRun } else { Holder::Another }));
+        };
+        fs::write(slot.folder.join(RUN), run)?;
+        Ok(Ok(slot))
+    }
+
+    /// The step's slot of this number, unless it is in use. `base` may be a folder that anybody can write in.
+    pub fn take(base: &Path, key: &Digest, number: u32) -> io::Result<Option<Self>> {
+        let folder = Self::folder_of(base, key, number);
         offshoot_os::create_private_dir(base)?;
         match offshoot_os::supervise::create_new_private_dir(&folder) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),

@@ -34,6 +34,10 @@ pub struct Host {
     pub bases: Vec<PathBuf>,
     pub store: Store,
     pub memory_bytes: u64,
+    /// The same on all of a run's engines.
+    pub run: Digest,
+    /// The longest wait for a `same_path`.
+    pub deadline: std::time::Duration,
 }
 
 /// All of its methods block, and so does dropping it.
@@ -99,8 +103,8 @@ fn has_form(root: &Path, path: &Bytes, entry: &Entry) -> bool {
 }
 
 impl Visit {
-    /// `step` stands in for the cache's key if that gives none. `None` means that the command must wait for its path.
-    pub fn begin(host: &Host, wish: &Wish, step: &Digest, line: Box<Line>) -> io::Result<Option<Self>> {
+    /// `step` stands in for the cache's key if that gives none. With a [`Holder`], the command must wait for its path.
+    pub fn begin(host: &Host, wish: &Wish, step: &Digest, line: Box<Line>) -> io::Result<Result<Self, crate::Holder>> {
         let unreadable =
             |reply: io::Result<Reply>| format!("the cache can't be read: {}", reply.err().unwrap_or_else(unexpected));
         let (key, drops, named) = match line(Request::Name) {
@@ -109,17 +113,19 @@ impl Visit {
         };
         slot::sweep(&host.store, &host.bases, drops);
         let take =
-            |base: &Path, count| (0..count).find_map(|number| Slot::take(base, &key, number).transpose()).transpose();
+            |base: &Path| (0..SLOTS_MAX).find_map(|number| Slot::take(base, &key, number).transpose()).transpose();
         let taken = match wish.same_path {
-            true => take(&offshoot_os::disk_temp_dir(), 1),
+            true => Slot::take_first(&offshoot_os::disk_temp_dir(), &key, &host.run)?,
             false => {
-                let mut tries = host.bases.iter().map(|base| take(base, SLOTS_MAX));
+                let mut tries = host.bases.iter().map(|base| take(base));
                 let first = tries.next().unwrap_or(Ok(None));
-                first.or_else(|error| tries.find(Result::is_ok).unwrap_or(Err(error)))
+                let slot = first.or_else(|error| tries.find(Result::is_ok).unwrap_or(Err(error)))?;
+                Ok(slot.ok_or_else(|| io::Error::other("too many commands are using them"))?)
             }
         };
-        let Some(slot) = taken? else {
-            return if wish.same_path { Ok(None) } else { Err(io::Error::other("too many commands are using them")) };
+        let slot = match taken {
+            Ok(slot) => slot,
+            Err(holder) => return Ok(Err(holder)),
         };
         slot.note_drops(drops)?;
         let path = blake3::keyed_hash(&key, offshoot_os::path_bytes(&slot.folder.canonicalize()?)).into();
@@ -127,7 +133,7 @@ impl Visit {
             Ok(Reply::Opened(opened)) => opened,
             other => Err(unreadable(other)),
         });
-        Ok(Some(Self {
+        Ok(Ok(Self {
             slot,
             wish: wish.clone(),
             maker: Maker {

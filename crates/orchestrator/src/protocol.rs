@@ -204,6 +204,8 @@ pub enum Reply {
     Exited {
         engine: EngineId,
         reason: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        survivor: Option<String>,
     },
     Reclaim {
         #[serde(default)]
@@ -239,7 +241,7 @@ impl Reply {
             Self::Accepted { engine } => Notice::Accepted { engine },
             Self::Queued { engine, reason, among, holders } => Notice::Queued { engine, reason, among, holders },
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
-            Self::Exited { engine, reason } => Notice::Exited { engine, reason },
+            Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
             Self::Welcome(_)

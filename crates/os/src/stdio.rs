@@ -26,14 +26,33 @@ pub fn reopen_stdout() -> io::Result<File> {
 pub fn is_stdout_piped() -> bool {
     #[cfg(unix)]
     {
-        use rustix::fs::FileType;
-        let kind = rustix::fs::fstat(io::stdout()).map(|stat| FileType::from_raw_mode(stat.st_mode));
-        matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+        is_pipe(io::stdout())
     }
     #[cfg(windows)]
     {
         file_behind(io::stdout()).is_none() && !io::IsTerminal::is_terminal(&io::stdout())
     }
+}
+
+/// Whether standard input comes from another program.
+pub fn is_stdin_piped() -> bool {
+    #[cfg(unix)]
+    {
+        is_pipe(io::stdin())
+    }
+    #[cfg(windows)]
+    {
+        use windows_sys::Win32::Storage::FileSystem::{FILE_TYPE_PIPE, GetFileType};
+        // SAFETY: it only asks about the handle.
+        unsafe { GetFileType(std::os::windows::io::AsRawHandle::as_raw_handle(&io::stdin())) == FILE_TYPE_PIPE }
+    }
+}
+
+#[cfg(unix)]
+fn is_pipe(stream: impl std::os::fd::AsFd) -> bool {
+    use rustix::fs::FileType;
+    let kind = rustix::fs::fstat(stream).map(|stat| FileType::from_raw_mode(stat.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
 }
 
 /// Whether a write to standard output would return at once, within `patience`. Windows can't tell, and says that it would.

@@ -10,6 +10,7 @@ const GAIN_BYTES_MIN: u64 = 4 << 20;
 /// Far more than a probe takes.
 const PLENTY_BYTES: u64 = 64 << 20;
 const PLENTY_INODES: u64 = 4096;
+const PAUSE_MIN: Duration = Duration::from_secs(15);
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -88,15 +89,55 @@ impl Room {
         self.free_bytes().await > size.unwrap_or(u64::MAX) / 2 && inodes.is_none_or(|it| it.free > it.all / 2)
     }
 
-    async fn free_bytes(&self) -> u64 {
+    pub async fn free_bytes(&self) -> u64 {
         let data = self.data.clone();
         blocking(move || Ok(offshoot_os::free_disk_bytes(&data).ok())).await.ok().flatten().unwrap_or(0)
+    }
+}
+
+/// The tries of one run that the disk keeps stopping.
+#[derive(Default)]
+pub struct RoomWait {
+    /// Since it was last stopped with more room than ever before.
+    waited: Duration,
+    free_bytes_max: u64,
+    pause: Duration,
+}
+
+impl RoomWait {
+    /// The run has been stopped, which has left this much free. Gives how long it may yet wait, if at all.
+    pub fn time_left(&mut self, free_bytes: u64, deadline: Duration) -> Option<Duration> {
+        if free_bytes >= self.free_bytes_max.saturating_add(GAIN_BYTES_MIN) {
+            *self = Self { free_bytes_max: free_bytes, ..Self::default() };
+        }
+        deadline.checked_sub(self.waited).filter(|left| !left.is_zero())
+    }
+
+    /// After this it is tried again, although the disk has gained no room.
+    pub fn next_pause(&mut self) -> Duration {
+        self.pause = (self.pause * 2).max(PAUSE_MIN);
+        self.pause
+    }
+
+    pub fn note_waited(&mut self, time: Duration) {
+        self.waited += time;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_more_room_than_a_run_has_ever_had_renews_its_deadline() {
+        let (mut wait, minute) = (RoomWait::default(), Duration::from_mins(1));
+        let left = [100, 50, 100, 200].map(|mebibytes| {
+            let left = wait.time_left(mebibytes << 20, 2 * minute);
+            wait.note_waited(minute);
+            left
+        });
+        assert_eq!(left, [Some(2 * minute), Some(minute), None, Some(2 * minute)]);
+    }
 
     /// Whether a question makes a probe of its own. The disk has room.
     async fn probes_again(earlier: Probe, ask: impl AsyncFnOnce(&Room) -> bool) -> bool {

@@ -170,3 +170,18 @@ fn a_command_that_is_held_for_an_orphan_does_not_start_when_its_subgraph_is_take
         run.let_exit("inner");
     });
 }
+
+#[test]
+fn a_recalled_chunk_that_was_to_be_read_ahead_does_not_wait_for_memory() {
+    assert_passes_at_size(800_504_289, 15);
+}
+
+#[test]
+fn a_pool_does_not_replace_an_engine_that_has_gone_for_lack_of_children() {
+    assert_passes(977_020_061);
+}
+
+#[test]
+fn what_is_retained_outlasts_a_producer_that_was_stopped_short() {
+    assert_passes(961_018_823);
+}

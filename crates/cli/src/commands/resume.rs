@@ -42,6 +42,9 @@ pub struct Answers {
     /// The run's `stdin()` is empty. `resume` asks for it, since that looks like a forgotten input
     #[arg(long)]
     empty_stdin: bool,
+    /// If the run's `stdin()` had ended, wait for the end of the pipe that `resume` is given, and compare the two
+    #[arg(long)]
+    compare_stdin: bool,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
@@ -99,7 +102,7 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
 pub fn resume(
     state: &Path,
     given: GivenOptions,
-    Answers { again, stdout_offset, empty_stdin }: Answers,
+    Answers { again, stdout_offset, empty_stdin, compare_stdin }: Answers,
     briefing: Option<Briefing>,
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
@@ -111,6 +114,7 @@ pub fn resume(
     let (mut successor, mut record, program) = Successor::new(state, given.parse()?.timeout, compile)?;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
     successor.accepts_empty_input = empty_stdin;
+    successor.compares_pipe = compare_stdin;
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {

@@ -254,6 +254,19 @@ mod full_disk {
 
     #[test]
     #[ignore = "needs root"]
+    fn a_run_that_never_fits_beside_other_files_ends_at_its_deadline() {
+        on_small_disk(|service, data| {
+            service.start(&[]);
+            fill(data, offshoot_os::disk_bytes(data).unwrap() * 2 / 5);
+            service.write("p.flow", r#"treatment main() { sh("head -c 100M /dev/zero") | write("out") }"#);
+            let id = service.command(&["submit", "p.flow", "--upload", "p.flow", "--deadline=2s"], 0).0;
+            await_waiting(service, id.trim());
+            service.expect(id.trim(), "over_limit");
+        });
+    }
+
+    #[test]
+    #[ignore = "needs root"]
     fn a_run_whose_output_can_never_fit_ends_and_frees_the_disk() {
         for output in [r#"write("out")"#, r#"chunks(1MB) | write_files("out")"#] {
             on_small_disk(|service, data| {

@@ -6,7 +6,7 @@ use crate::mask::masked;
 use crate::resources::on_thread;
 use crate::runner::lock;
 use offshoot_blobs::Machine;
-use offshoot_folders::{Caution, Command, Digest, Host, Products, Reply, Request, Visit, Wish};
+use offshoot_folders::{Caution, Command, Digest, Holder, Host, Products, Reply, Request, Visit, Wish};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec};
 use std::io;
 use std::path::PathBuf;
@@ -47,11 +47,19 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command,
     })
 }
 
+fn no_path(host: &Host, holder: Holder) -> CommandOutcome {
+    let whose = if holder == Holder::OwnRun { "this" } else { "another" };
+    CommandOutcome::OverLimit(format!(
+        "its `same_path` wasn't free within the --deadline of {:?}: an attempt of {whose} run has it on this machine",
+        host.deadline
+    ))
+}
+
 impl Attempt {
     /// `None` if it asks for no such folder, or can do without one that can't be had.
     ///
     /// While it waits for its path it goes on taking its inputs, since their producers may hold other paths, which the
-    /// holder of this one waits for.
+    /// holder of this one waits for. Only an attempt of its own run that will end excuses the wait from the deadline.
     pub(super) async fn take_lasting(self: &Arc<Self>, feeds: &mut [Feeds]) -> Step<Option<Lasting>> {
         let (Some(about), Some((host, line))) = (&self.spec.step, self.resources.folders.get()) else {
             return Ok(None);
@@ -71,9 +79,10 @@ impl Attempt {
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
             self.await_leave_without_path(feeds).await?;
         }
+        let mut time_left = host.deadline;
         while !self.abandoned.initialized() {
             match self.begin_visit(host.clone(), wish.clone(), step, line.clone()).await {
-                Ok(Some(visit)) => {
+                Ok(Ok(visit)) => {
                     self.guard.entrust_slots(visit.base());
                     return Ok(Some(Lasting {
                         root: visit.root(),
@@ -82,11 +91,14 @@ impl Attempt {
                         visit: Arc::new(Some(visit).into()),
                     }));
                 }
-                Ok(None) if std::mem::replace(&mut has_waited, true) => {
+                Ok(Err(holder)) if std::mem::replace(&mut has_waited, true) => {
+                    if holder == Holder::Another || spec.live || !has_room(self, feeds).await {
+                        time_left = time_left.checked_sub(PATH_LOOK_EVERY).ok_or_else(|| no_path(host, holder))?;
+                    }
                     let until = tokio::time::Instant::now() + PATH_LOOK_EVERY;
                     while set_aside(self, feeds, tokio::time::sleep_until(until)).await? {}
                 }
-                Ok(None) => self.say("[same_path: it waits for another attempt at this step on this machine]").await,
+                Ok(Err(_)) => self.say("[same_path: it waits for another attempt at this step on this machine]").await,
                 Err(error) if self.spec.same_path => return Err(trouble("its `same_path` could not be made", error)),
                 Err(error) => {
                     self.say(&format!("[cache_folders: they start empty, and won't be saved: {error}]")).await;
@@ -116,7 +128,7 @@ impl Attempt {
         wish: Wish,
         step: Digest,
         line: FolderLine,
-    ) -> io::Result<Option<Visit>> {
+    ) -> io::Result<Result<Visit, Holder>> {
         let own = self.clone();
         let line = Box::new(move |request| line(&step, request, &|| !own.abandoned.initialized()));
         on_thread(move || Visit::begin(&host, &wish, &step, line)).await

@@ -364,6 +364,7 @@ impl Process {
     pub async fn exited(&self) -> Result<Exit, CommandOutcome> {
         match self.next_report().await? {
             Report::Exited(exit) => Ok(exit),
+            Report::Trouble(why) => Err(CommandOutcome::Trouble(why)),
             _ => Err(CommandOutcome::Lost),
         }
     }

@@ -25,6 +25,8 @@ const FREEZING_PERIOD: Duration = Duration::from_millis(2);
 const LAST_SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// A process that is stuck in the kernel, or belongs to another user, may outlast SIGKILL.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
+/// One that refuses the signal may still go with its cgroup, or with its pipes.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(500);
 const KILLED_STATUS: i64 = 128 + 9;
 pub const TERMINATED_STATUS: i64 = 128 + 15;
 /// A shutdown signals every process, one after another. Nothing starts for this long after the guard's signal.
@@ -122,6 +124,8 @@ struct Running {
     /// How it ends will say nothing about the command.
     lost: bool,
     is_killed_by_another: bool,
+    /// A process of it that would run beside its next attempt.
+    survivor: Option<String>,
 }
 
 impl Running {
@@ -436,7 +440,11 @@ impl Server {
                 // Some reads hold up even a killed process.
                 command.mount_device = None;
             }
-            if (gone && !strays_remain && command.reported_from <= now) || now.saturating_sub(kill_at) > KILL_PATIENCE {
+            if command.lost && now.saturating_sub(kill_at) > REFUSAL_PATIENCE {
+                command.survivor = self.trees.unkillable(tag);
+            }
+            let is_given_up = command.survivor.is_some() || now.saturating_sub(kill_at) > KILL_PATIENCE;
+            if (gone && !strays_remain && command.reported_from <= now) || is_given_up {
                 self.finish(tag);
             }
         }
@@ -492,15 +500,30 @@ impl Server {
             is_stopped: was_stopped,
             outlasted_grace,
             has_stopped_reader,
+            survivor,
             ..
         } = self.commands.remove(&tag).expect("it is ending");
         let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
         self.forget_if_closed(account);
         self.report(account, Report::Used(usage));
+        if let Some(survivor) = survivor {
+            return self.report_survivor(tag, &survivor);
+        }
         let exit =
             Exit { status: status.unwrap_or(KILLED_STATUS), cut_off, was_stopped, outlasted_grace, has_stopped_reader };
         let ending = if is_killed_by_another { Report::KilledByAnother } else { Report::Exited(exit) };
         self.report(tag, if lost { Report::Lost } else { breach.map_or(ending, Report::Killed) });
+    }
+
+    /// The engine may be dead, so its supervisor is told too.
+    fn report_survivor(&mut self, tag: u64, survivor: &str) {
+        let why = format!(
+            "{survivor} of a lost command can't be killed, since it runs as another user. End it before you resume the run"
+        );
+        if let Some(file) = std::env::var_os(offshoot_os::supervise::SURVIVOR_VARIABLE) {
+            _ = std::fs::write(file, &why);
+        }
+        self.report(tag, Report::Trouble(why));
     }
 
     fn report(&mut self, tag: u64, report: Report) {

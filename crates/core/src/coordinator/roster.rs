@@ -95,6 +95,11 @@ impl Coordinator {
         if self.is_over() {
             return;
         }
+        if let Notice::Exited { engine, survivor: Some(survivor), .. } = &notice {
+            let place = self.members.get(engine).map(|it| format!(", on {}", it.peer.address.ip().to_canonical()));
+            let message = format!("engine {engine}{}: {survivor}", place.unwrap_or_default());
+            self.end_run(Outcome::new(Status::Failed, message));
+        }
         let is_news = matches!(notice, Notice::Queued { .. }) && !self.lacks_gpus;
         self.broker.notice(self.now, notice);
         if is_news {

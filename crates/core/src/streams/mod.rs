@@ -418,7 +418,10 @@ impl Streams {
         if !stream.nondeterministic && stream.head.end.is_final() && ending.pos.end == End::Short {
             return;
         }
-        if stream.head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
+        // Readers that have stopped are sent no end, and may yet go back for what is retained.
+        let lacks_only_end = stream.is_retained() && !stream.head.ended() && ending.pos.end == End::Short;
+        let head = if lacks_only_end { stream.head.ending(End::Short, ending.pos.stamp) } else { stream.head };
+        if head == ending.pos && (ending.pieces.is_none() || self.whole(id).is_some()) {
             self.set_marks(id, ending.marks.up_to(ending.pos));
             self.set_provenance(id, ending.pos.provenance);
             return self.end_stamped(id, ending.pos.end, ending.pos.stamp);

@@ -109,6 +109,8 @@ impl Live {
             bases: vec![scratch.slots(), folder.clone()],
             store: host_store.clone(),
             memory_bytes,
+            run: settings.step_seed,
+            deadline: settings.policy.deadline,
         };
         runner.keep_folders(host, crate::questions::folder_line(&driver, None, None));
         runner.keep_checkpoints(crate::questions::checkpoint_line(&driver, None));

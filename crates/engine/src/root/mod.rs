@@ -182,6 +182,8 @@ pub struct Successor {
     _downloads: KeptDownloads,
     pub pipe_reader: offshoot_storage::PipeReader,
     pub accepts_empty_input: bool,
+    /// As `resume --compare-stdin`.
+    pub compares_pipe: bool,
 }
 
 impl Successor {
@@ -210,6 +212,7 @@ impl Successor {
                 _downloads,
                 pipe_reader: Default::default(),
                 accepts_empty_input: false,
+                compares_pipe: false,
             },
             record,
             accepted,
@@ -278,7 +281,7 @@ impl Successor {
         };
         let opened = opened.and_then(|(store, _)| {
             if !only_ends && success.is_none() {
-                store.check_input(may_wait).map_err(offshoot_storage::Error::Run)?;
+                store.check_input(self.compares_pipe, may_wait).map_err(offshoot_storage::Error::Run)?;
             }
             Ok(store)
         });

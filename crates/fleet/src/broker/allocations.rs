@@ -93,8 +93,9 @@ pub(super) struct Allocations {
     unpinned: BTreeSet<AllocationId>,
     /// None is empty.
     queues: BTreeMap<Needs, Queue>,
-    /// Whether optional wants that nest are left out of the queues.
-    parked: bool,
+    /// The parents and kinds of the optional engines that have gone for lack of children. While there are any, optional
+    /// wants that nest are left out of the queues. So are those like them, since their pool's next item may nest.
+    parked: BTreeSet<(EngineId, Needs)>,
 }
 
 impl Allocation {
@@ -284,15 +285,26 @@ impl Allocations {
         self.edit(id, |allocation| allocation.since = now);
     }
 
-    pub fn set_parked(&mut self, parked: bool) {
+    pub fn park_like(&mut self, id: AllocationId) {
+        let like = (self[id].want.parent, self[id].want.needs.clone());
+        self.change_parked(|parked| _ = parked.insert(like));
+    }
+
+    pub fn unpark(&mut self) {
+        self.change_parked(BTreeSet::clear);
+    }
+
+    fn change_parked(&mut self, change: impl FnOnce(&mut BTreeSet<(EngineId, Needs)>)) {
         let ids: Vec<_> = self.by_want.values().copied().filter(|&id| self[id].want.optional).collect();
         ids.iter().for_each(|&id| self.unlist(id));
-        self.parked = parked;
+        change(&mut self.parked);
         ids.iter().for_each(|&id| self.list(id));
     }
 
     pub fn is_parked(&self, want: &Want) -> bool {
-        self.parked && want.optional && want.nests
+        let is_like =
+            |(parent, needs): &(EngineId, Needs)| want.nests || (*parent == want.parent && *needs == want.needs);
+        want.optional && self.parked.iter().any(is_like)
     }
 
     /// Whether `holder`'s engine is above the engine that made `allocation`, or is that engine.

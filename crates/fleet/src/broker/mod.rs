@@ -255,7 +255,7 @@ impl Broker {
                 self.queued(engine, Shortage { reason, among, holders })
             }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
-            Notice::Exited { engine, reason } => match self.stock.get(engine).map(|record| record.stage) {
+            Notice::Exited { engine, reason, .. } => match self.stock.get(engine).map(|record| record.stage) {
                 Some(Stage::Idle | Stage::Working) => {
                     self.stock.advance(self.now, engine, Stage::Leaving);
                     self.stock.decisions.push_back(Decision::Exited { engine, reason });

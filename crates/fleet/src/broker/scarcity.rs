@@ -288,21 +288,19 @@ impl Broker {
 
     /// The optional engine above this want holds work that its siblings can do.
     fn abandon_optional_ancestor(&mut self, allocation: AllocationId) -> Option<EngineId> {
-        let mut ancestors =
-            self.allocations.lineage(self.allocations[allocation].want.parent).map(|id| &self.allocations[id]);
-        let engine = ancestors.find(|ancestor| ancestor.criticality == Criticality::Optional)?.engine?;
-        drop(ancestors);
+        let is_optional = |&id: &AllocationId| self.allocations[id].criticality == Criticality::Optional;
+        let ancestor = self.allocations.lineage(self.allocations[allocation].want.parent).find(is_optional)?;
         if self.scarcity.parked_until.is_none() {
             self.scarcity.parked_time = (self.scarcity.parked_time * 2).clamp(PARKED_TIME_MIN, PARKED_TIME_MAX);
             self.scarcity.parked_until = Some(self.now + self.scarcity.parked_time);
-            self.allocations.set_parked(true);
         }
-        Some(engine)
+        self.allocations.park_like(ancestor);
+        self.allocations[ancestor].engine
     }
 
     fn unpark(&mut self) {
         self.scarcity.parked_until = None;
-        self.allocations.set_parked(false);
+        self.allocations.unpark();
         self.allocations.queued_kinds().for_each(|needs| _ = self.stock.kind(needs));
         self.stale = true;
     }

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 const LOCK_FILE: &str = "engine.lock";
 const RECORD_FILE: &str = "engine.json";
+pub(super) const SURVIVOR_FILE: &str = "survivor";
+const SURVIVOR_BYTES_MAX: u64 = 1024;
 const RECORD_VERSION: u32 = 1;
 const RECORD_BYTES_MAX: u64 = 1 << 20;
 /// A younger folder may belong to an engine that is about to start.
@@ -51,6 +53,11 @@ fn is_locked(file: &File) -> bool {
 pub(crate) fn is_occupied(folder: &Path) -> bool {
     open_plain(&folder.join(LOCK_FILE)).is_some_and(|lock| is_locked(&lock))
         || offshoot_os::signer(&folder.join(crate::Ticket::SIGNATURE_FILE)).is_some()
+}
+
+/// What its guard has said of a process that it could not kill.
+pub(super) fn survivor(folder: &Path) -> Option<String> {
+    io::read_to_string(open_plain(&folder.join(SURVIVOR_FILE))?.take(SURVIVOR_BYTES_MAX)).ok()
 }
 
 /// Gives the locked file that the engine must inherit.

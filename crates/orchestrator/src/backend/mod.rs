@@ -186,7 +186,13 @@ pub enum Report {
     /// It could not be started, or it can no longer be watched. It keeps its place until it is stopped.
     Unaccounted { key: Key, reason: String },
     /// It has surely ended.
-    Exited { key: Key, reason: String },
+    Exited {
+        key: Key,
+        reason: String,
+        /// As in [`offshoot_fleet::Notice::Exited`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        survivor: Option<String>,
+    },
     /// Its place is free.
     Gone { key: Key },
     /// There may be room that there wasn't.

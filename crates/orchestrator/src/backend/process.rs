@@ -4,7 +4,7 @@ use super::folder::{self, Orphan, Record};
 use super::{Backend, Key, Launch, Placement, Report, Reports, VERSION_VARIABLE, Wish};
 use crate::{HOST_TOKEN_VARIABLE, Releases, TOKEN_VARIABLE, Ticket};
 use offshoot_graph::{Lack, Needs};
-use offshoot_os::supervise::{CORES_VARIABLE, PASS_ENV_VARIABLE};
+use offshoot_os::supervise::{CORES_VARIABLE, PASS_ENV_VARIABLE, SURVIVOR_VARIABLE};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
@@ -99,7 +99,7 @@ impl Processes {
         tokio::spawn(async move {
             if Wish::outlasts(&mut wish, launch.delay).await {
                 this.report(match this.run(launch, place, wish).await {
-                    Ok(reason) => Report::Exited { key, reason },
+                    Ok(reason) => this.exited(key, reason),
                     Err(error) => Report::Unaccounted { key, reason: format!("cannot start an engine: {error}") },
                 });
                 this.remove_folder(key).await;
@@ -150,6 +150,10 @@ impl Processes {
 
     pub fn report(&self, report: Report) {
         _ = self.0.reports.send(report);
+    }
+
+    fn exited(&self, key: Key, reason: String) -> Report {
+        Report::Exited { key, reason, survivor: folder::survivor(&self.0.folder(key)) }
     }
 
     fn track(&self, key: Key, pid: Option<u32>) -> watch::Receiver<Wish> {
@@ -228,7 +232,7 @@ impl Processes {
         }
         self.set_pid(orphan.key, None);
         ended().await;
-        self.report(Report::Exited { key: orphan.key, reason: "its process ended".to_owned() });
+        self.report(self.exited(orphan.key, "its process ended".to_owned()));
         self.remove_folder(orphan.key).await;
         self.forget(orphan.key);
     }
@@ -282,6 +286,7 @@ impl Shared {
         command.envs(notice.map(|notice| (Ticket::NOTICE_VARIABLE, notice.as_millis().to_string())));
         let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
         command.envs((!cores.is_empty()).then_some((CORES_VARIABLE, cores)));
+        command.env(SURVIVOR_VARIABLE, folder.join(folder::SURVIVOR_FILE));
         offshoot_os::own_process_group(&mut command);
         let child = tokio::process::Command::from(command).spawn().map_err(|error| about(words[0].as_ref(), error))?;
         // Without its record the engine runs just as well, but can't be taken over.

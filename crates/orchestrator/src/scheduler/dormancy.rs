@@ -231,7 +231,7 @@ impl<B: Backend> Scheduler<B> {
         };
         if !is_spared {
             let reason = "it lay dormant, and its place was needed".to_owned();
-            self.reply(key.session, Reply::Exited { engine: key.engine, reason });
+            self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor: None });
         }
         self.release(key, true);
         self.evicted.push(key);

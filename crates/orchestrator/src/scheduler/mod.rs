@@ -356,9 +356,9 @@ impl<B: Backend> Scheduler<B> {
                 }
                 None => {}
             },
-            Report::Exited { key, reason } => {
-                if self.engine(key).is_some_and(|engine| !engine.stopping) {
-                    self.reply(key.session, Reply::Exited { engine: key.engine, reason });
+            Report::Exited { key, reason, survivor } => {
+                if self.engine(key).is_some_and(|engine| !engine.stopping || survivor.is_some()) {
+                    self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor });
                 }
             }
             Report::Gone { key } => self.forget(key),

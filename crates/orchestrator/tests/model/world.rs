@@ -158,7 +158,7 @@ impl World {
     }
 
     fn kill_machine(&mut self, key: Key) {
-        self.scheduler.report(self.now(), Report::Exited { key, reason: "killed".into() });
+        self.scheduler.report(self.now(), Report::Exited { key, reason: "killed".into(), survivor: None });
         self.cloud().after(Duration::ZERO, Event::Gone(key));
     }
 

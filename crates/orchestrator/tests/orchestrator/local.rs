@@ -26,7 +26,7 @@ async fn an_engine_gets_its_ticket_and_a_folder_and_its_exit_is_told() {
     assert!(engine.ticket.scratch.is_dir() && engine.ticket.listen.unwrap().is_loopback());
     assert_eq!(engine.devices, std::env::var("CUDA_VISIBLE_DEVICES").unwrap_or("unset".into()));
     engine.signal("KILL");
-    assert!(matches!(run.next().await, Notice::Exited { engine: 1, reason } if reason.contains("SIGKILL")));
+    assert!(matches!(run.next().await, Notice::Exited { engine: 1, reason, .. } if reason.contains("SIGKILL")));
     run.client.close().await;
     assert!(!engine.ticket.scratch.exists());
 }

@@ -63,6 +63,9 @@ pub const PASS_ENV_VARIABLE: &str = "OFFSHOOT_PASS_ENV";
 /// In an engine's environment, it numbers the cores for commands that ask for `cpus`, with commas between.
 pub const CORES_VARIABLE: &str = "OFFSHOOT_CORES";
 
+/// The file in which an engine's guard tells the engine's supervisor of a process that it could not kill.
+pub const SURVIVOR_VARIABLE: &str = "OFFSHOOT_SURVIVOR_FILE";
+
 /// A command's standard streams.
 pub struct StandardEnds {
     /// Without it, the command gets the null device.

@@ -197,7 +197,7 @@ impl World<'_> {
 
     pub(super) fn exited(&mut self, engine: EngineId) {
         if self.orchestrator.placed.remove(&engine) {
-            self.notify(Notice::Exited { engine, reason: "its process ended".into() });
+            self.notify(Notice::Exited { engine, reason: "its process ended".into(), survivor: None });
             self.admit();
         }
     }

@@ -36,6 +36,8 @@ const READ_AHEAD_BYTES_MAX: u64 = 8 << 20;
 const WAIT_MAX: Duration = Duration::from_millis(200);
 /// A signal to a whole pipeline ends its producer too. This is how long after the pipe's end that signal may be heard.
 const SIGNAL_DELAY_MAX: Duration = Duration::from_millis(250);
+const PIPE_REFUSED: &str = "`stdin` had ended when the run stopped, and `resume` was given a pipe, which may never end. \
+    To go on with the saved input, give it none, as with `< /dev/null`. To compare the two first, give it `--compare-stdin`";
 const WAITING: &str = "waiting for standard input, to compare it with the input that the run has saved. To go on with \
     the saved input alone, give `resume` none, as with `< /dev/null`";
 
@@ -139,12 +141,21 @@ impl Intake {
     }
 
     /// Fails if an earlier root saved an input to its end, and this one is given another. Only an input's end says that
-    /// there is none, so it waits for that while `may_wait` agrees.
-    pub fn check_offer(self: &Arc<Self>, root: &Root, may_wait: impl Fn() -> Result<bool>) -> Result<()> {
+    /// there is none, so it waits for that while `may_wait` agrees. A silent pipe looks like a slow one, so it refuses
+    /// any unless it `compares_pipe`.
+    pub fn check_offer(
+        self: &Arc<Self>,
+        root: &Root,
+        compares_pipe: bool,
+        may_wait: impl Fn() -> Result<bool>,
+    ) -> Result<()> {
         if io::stdin().is_terminal() || !Tape::exists(&root.folder)? {
             return Ok(());
         }
         let (log, Some(END)) = self.state.lock().opened.insert(open(root)?).clone() else { return Ok(()) };
+        if !compares_pipe && self.state.lock().input.is_none() && offshoot_os::is_stdin_piped() {
+            return if may_wait()? { fail(PIPE_REFUSED.to_owned()) } else { Ok(()) };
+        }
         let (copier, (judge, verdict)) =
             (self.copier(root, &log, self.state.lock().input.take(), true), mpsc::channel());
         let compare = move || judge.send(copier.compare_whole());

@@ -23,7 +23,7 @@ fn an_end_that_comes_with_a_signal_is_not_the_end_of_the_input() {
     drop(run.take_input());
     folder.release("finally");
     let state = run.ends("cancelled").state;
-    let mut resumed = folder.resume(&state, "");
+    let mut resumed = folder.resume(&state, "--compare-stdin");
     offer(&mut resumed, b"first second");
     resumed.succeeds();
     assert_eq!(folder.text("out"), "first second");
@@ -38,10 +38,10 @@ fn resume_compares_the_input_that_was_dropped() {
     let (state, _) = run.crash();
     let mut other = input.clone();
     other[0] ^= 1;
-    let mut refused = folder.resume(&state, "");
+    let mut refused = folder.resume(&state, "--compare-stdin");
     offer(&mut refused, &other);
     refused.ends("failed").assert_says("differs in its first");
-    let mut resumed = folder.resume(&state, "");
+    let mut resumed = folder.resume(&state, "--compare-stdin");
     offer(&mut resumed, &input);
     resumed.succeeds();
     assert_same(&folder.read("out"), &input);
@@ -93,10 +93,10 @@ fn a_saved_end_is_final_though_nothing_is_acknowledged() {
         run.until_held("reader", 1);
         let (state, _) = run.crash();
         folder.release("reader");
-        let mut refused = folder.resume(&state, "");
+        let mut refused = folder.resume(&state, "--compare-stdin");
         offer(&mut refused, b"first second");
         refused.ends("failed").assert_says(&format!("goes on after {} bytes", input.len()));
-        let mut resumed = folder.resume(&state, "");
+        let mut resumed = folder.resume(&state, "--compare-stdin");
         offer(&mut resumed, b"");
         resumed.succeeds();
         assert_eq!(folder.text("out"), input.len().to_string());
@@ -110,7 +110,7 @@ fn resume_takes_an_empty_input_only_if_it_is_told_to() {
     run.until_held("other", 1);
     let (state, _) = run.crash();
     folder.release("other");
-    let mut refused = folder.resume(&state, "");
+    let mut refused = folder.resume(&state, "--compare-stdin");
     offer(&mut refused, b"");
     refused.ends("failed").assert_says("`--empty-stdin`");
     let mut resumed = folder.resume(&state, "--empty-stdin");
@@ -125,7 +125,7 @@ fn resume_refuses_more_input_than_a_once_command_was_given() {
     let mut run = folder.start_body(r#"stdin() | sh("cat > /dev/null; hold reader", once: true)"#, "");
     offer(&mut run, b"first ");
     run.until_held("reader", 1);
-    let mut refused = folder.resume(&run.crash().0, "");
+    let mut refused = folder.resume(&run.crash().0, "--compare-stdin");
     offer(&mut refused, b"first second");
     refused.ends("failed").assert_says("goes on after 6 bytes");
 }
@@ -144,12 +144,12 @@ fn resume_refuses_more_input_than_there_was_before_its_saved_end() {
     let (state, _) = run.crash();
     folder.release("reader");
     for (given, problem) in [("first second", "goes on after 6 bytes"), ("other ", "differs at byte 0")] {
-        let mut refused = folder.resume(&state, "");
+        let mut refused = folder.resume(&state, "--compare-stdin");
         offer(&mut refused, given.as_bytes());
         refused.ends("failed").assert_says(problem);
         assert!(!folder.has("out"));
     }
-    let mut resumed = folder.resume(&state, "");
+    let mut resumed = folder.resume(&state, "--compare-stdin");
     offer(&mut resumed, b"first ");
     resumed.succeeds();
     assert_eq!(folder.text("out"), "first ");
@@ -208,7 +208,7 @@ fn input_that_was_dropped_is_not_asked_for_before_a_nested_reader_has_its_engine
     folder.signal(run.pid(), Signal::INT);
     let state = run.ends("cancelled").state;
     folder.release("last");
-    let mut resumed = folder.resume(&state, "");
+    let mut resumed = folder.resume(&state, "--compare-stdin");
     offer(&mut resumed, &input);
     resumed.succeeds();
     assert_eq!(folder.text("sizes"), "524288\n".repeat(40));
@@ -222,22 +222,25 @@ fn resume_waits_for_an_input_that_is_slow_to_begin_until_it_is_stopped() {
     run.until_held("reader", 1);
     let (state, _) = run.crash();
     folder.release("reader");
+    let mut unasked = folder.resume(&state, "");
+    let _silent = unasked.take_input();
+    unasked.ends("failed").assert_says("`--compare-stdin`");
     let waiting = |options| {
         let mut resumed = folder.resume(&state, options);
         resumed.until_it_says("waiting for standard input");
         (resumed.take_input(), resumed)
     };
-    let (mut input, refused) = waiting("");
+    let (mut input, refused) = waiting("--compare-stdin");
     input.write_all(b"first second").unwrap();
     refused.ends("failed").assert_says("goes on after 6 bytes");
-    let (_open, interrupted) = waiting("");
+    let (_open, interrupted) = waiting("--compare-stdin");
     folder.signal(interrupted.pid(), Signal::INT);
     interrupted.ends("cancelled");
-    let mut late = folder.resume(&state, "--timeout 1s");
+    let mut late = folder.resume(&state, "--compare-stdin --timeout 1s");
     let _open = late.take_input();
     late.ends("over_limit").assert_says("waited for standard input");
     assert!(!folder.has("out"));
-    let (input, resumed) = waiting("");
+    let (input, resumed) = waiting("--compare-stdin");
     drop(input);
     resumed.succeeds();
     assert_eq!(folder.text("out"), "first ");

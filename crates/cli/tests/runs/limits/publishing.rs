@@ -40,10 +40,10 @@ fn outlast_everything(state: &str) {
     until_acknowledged(&mut run, BYTES / 4 * 3);
     let (state, _) = run.crash();
 
-    let mut short = folder.resume(&state, SPOOL);
+    let mut short = folder.resume(&state, &format!("{SPOOL} --compare-stdin"));
     feed(&mut short, &input[..MIB], true);
     short.ends("failed").assert_says(&format!("ends after {MIB} bytes"));
-    let mut run = folder.resume(&state, SPOOL);
+    let mut run = folder.resume(&state, &format!("{SPOOL} --compare-stdin"));
     feed(&mut run, &input, true);
     run.succeeds();
     assert_same(&folder.read("out"), &xor(input, 3));
@@ -106,7 +106,7 @@ fn nothing_is_dropped_that_a_command_would_need_again() {
     let mut run = folder.start_body(body, SPOOL);
     feed(&mut run, &input, true);
     let ended = run.ends("over_limit");
-    let mut run = folder.resume(&ended.state, "--spool 1GiB");
+    let mut run = folder.resume(&ended.state, "--spool 1GiB --compare-stdin");
     feed(&mut run, &input, true);
     run.succeeds();
     assert_same(&folder.read("copy"), &input);
@@ -137,7 +137,7 @@ fn stdin_outlasts_the_spool_through_large_batches_and_a_crash() {
     until_acknowledged(&mut run, input.len() / 2 - 4 * MIB);
     let (state, _) = run.crash();
     drop(feeder.join());
-    let mut run = folder.resume(&state, "--spool 16MiB");
+    let mut run = folder.resume(&state, "--spool 16MiB --compare-stdin");
     feed(&mut run, input.as_bytes(), true);
     run.succeeds();
     assert_same(&folder.read("out"), input.as_bytes());

@@ -139,8 +139,10 @@ impl Shelf {
         name
     }
 
+    /// One that is queued to be read ahead would wait for memory, which may take its holder's place to free.
     pub(super) fn fetch_later(&mut self, name: ChunkName) {
-        if let Some(entry) = self.entries.get_mut(&name).filter(|it| it.fetch == Fetch::No && !it.is_here()) {
+        let is_unasked = |fetch| matches!(fetch, Fetch::No | Fetch::Queued);
+        if let Some(entry) = self.entries.get_mut(&name).filter(|it| is_unasked(it.fetch) && !it.is_here()) {
             entry.fetch = Fetch::Queued;
             self.fetches.recalled.push_back(name);
         }

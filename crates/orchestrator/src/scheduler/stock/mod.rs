@@ -362,7 +362,7 @@ impl Stock {
         if let Some(key) = latest.filter(|_| kind.owed() > kind.starting.len()) {
             kind.settle(key);
             self.engines.remove(&key);
-            self.reports.extend([Report::Exited { key, reason }, Report::Gone { key }]);
+            self.reports.extend([Report::Exited { key, reason, survivor: None }, Report::Gone { key }]);
         }
     }
 

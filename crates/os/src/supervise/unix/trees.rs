@@ -225,6 +225,15 @@ impl ProcessTrees {
         strays.into_iter().filter(|&pid| process::kill_process(pid, Signal::KILL).is_ok()).count() > 0
     }
 
+    /// Names a process of the tree that this one may not signal.
+    pub fn unkillable(&self, tag: u64) -> Option<String> {
+        let leader = self.trees.get(&tag).and_then(|tree| tree.leader_runs.then_some(tree.leader));
+        let mut all = with_descendants(self.adopted_with(Some(tag)).chain(leader).collect()).into_iter();
+        let pid = all.find(|&pid| process::test_kill_process(pid) == Err(rustix::io::Errno::PERM))?.as_raw_pid();
+        let name = std::fs::read_to_string(format!("/proc/{pid}/comm"));
+        Some(name.map_or_else(|_| format!("process {pid}"), |name| format!("process {pid} ({})", name.trim_end())))
+    }
+
     pub fn is_gone(&self, tag: u64) -> bool {
         self.unborn.iter().all(|it| it.tag != tag)
             && !self.trees.get(&tag).is_some_and(|tree| tree.has_group)

@@ -99,6 +99,11 @@ impl ProcessTrees {
         false
     }
 
+    /// A job ends all of its processes.
+    pub fn unkillable(&self, _tag: u64) -> Option<String> {
+        None
+    }
+
     pub fn is_gone(&self, tag: u64) -> bool {
         self.0.get(&tag).is_none_or(|(job, leader)| {
             let mut totals = JOBOBJECT_BASIC_ACCOUNTING_INFORMATION::default();

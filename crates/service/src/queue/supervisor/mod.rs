@@ -12,6 +12,7 @@ use super::{Queue, RETRY_PAUSE, compile, moving, persist, waiting};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::model::RunStatus;
+use crate::room::RoomWait;
 use crate::root::{Assignment, NEVER_STARTED, Resumption, Root, StartMode, Traces};
 use crate::{Error, Result, blocking};
 use inheritance::in_store;
@@ -30,9 +31,6 @@ use tokio::time::sleep;
 /// The pause before a dead root is replaced grows fourfold from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
-/// If the disk gains no room, a run that it has stopped is tried again after pauses that double between these.
-const ROOM_PATIENCE_MIN: Duration = Duration::from_secs(15);
-const ROOM_PATIENCE_MAX: Duration = Duration::from_hours(1);
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
 struct Supervisor {
@@ -53,7 +51,7 @@ struct Supervisor {
     seen_ending: Option<f64>,
     /// It, or a root of its term, has found the run in another's hands.
     has_met_heir: bool,
-    room_patience: Duration,
+    room_wait: RoomWait,
     /// Most of the disk was free after it had last stopped the run.
     had_ample_room: bool,
 }
@@ -90,7 +88,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         dismissal: dismissal.clone(),
         seen_ending: None,
         has_met_heir: false,
-        room_patience: ROOM_PATIENCE_MIN,
+        room_wait: RoomWait::default(),
         had_ample_room: false,
     };
     tokio::select! {
@@ -260,10 +258,10 @@ impl Supervisor {
                 Verdict::End(status, message) => return self.finish(status, message, time).await,
                 _ if self.row.is_restored => return self.end_as_restored(&stop).await,
                 Verdict::WindUp(status, message) => return self.wind_up(status, message, &stop).await,
-                Verdict::AwaitRoom if self.can_never_fit().await => {
+                Verdict::AwaitRoom if self.can_never_fit().await || !self.wait_for_room().await => {
                     return self.wind_up(Status::OverLimit, shortened(stop.message()), &stop).await;
                 }
-                Verdict::AwaitRoom => self.wait_for_room().await,
+                Verdict::AwaitRoom => {}
                 _ if self.has_left().await => return self.finish(Status::Failed, TAKEN_OVER.into(), time).await,
                 // The next look at the row ends this supervisor, unless a cancel has come first.
                 Verdict::AwaitApproval => self.park(time).await,
@@ -564,12 +562,18 @@ impl Supervisor {
         std::mem::replace(&mut self.had_ample_room, is_ample) && is_ample
     }
 
-    async fn wait_for_room(&mut self) {
+    /// False if its deadline has passed. It is tried once more at the deadline.
+    async fn wait_for_room(&mut self) -> bool {
+        let (queue, began) = (self.queue.clone(), std::time::Instant::now());
+        let submission = persist(|| queue.submission(&self.row.run.id)).await.unwrap_or_default();
+        let deadline = || -> Result<_> { Ok(submission.given_options()?.parse()?.deadline) };
+        let deadline = deadline().unwrap_or_default();
+        let Some(time_left) = self.room_wait.time_left(queue.room.free_bytes().await, deadline) else { return false };
         log!("run {} waits, since the data folder's disk is full", self.row.run.id);
-        let (queue, patience) =
-            (self.queue.clone(), if self.had_ample_room { Duration::ZERO } else { self.room_patience });
-        self.room_patience = ROOM_PATIENCE_MAX.min(self.room_patience * 2);
-        self.unless_cancelled(queue.room.wait_for_more(patience)).await;
+        let pause = if self.had_ample_room { Duration::ZERO } else { self.room_wait.next_pause() };
+        self.unless_cancelled(tokio::time::timeout(time_left, queue.room.wait_for_more(pause))).await;
+        self.room_wait.note_waited(began.elapsed());
+        true
     }
 
     async fn unless_cancelled<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {

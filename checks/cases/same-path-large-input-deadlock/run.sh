@@ -10,11 +10,13 @@ treatment main(name: String, size: String) {
     made | sh('''wc -c''', after: [gate], same_path: true) | stdout()
 }
 END
-start() { bg timeout -k 5 25 "$OFFSHOOT" run p.flow name=$1 size=$2 --scratch small/scratch --spool 16MiB --memory 64MiB > $1.out 2> $1.log; }
+start() { bg timeout -k 5 120 "$OFFSHOOT" run p.flow name=$1 size=$2 --deadline $3 --scratch small/scratch --spool 16MiB --memory 64MiB > $1.out 2> $1.log; }
 try() {
-    rm -f building go *.open; start first $1; first=$LAST; until_ '[ -e building ]'
-    touch second.open; start second $1; second=$LAST; until_ 'grep -q same_path second.log'; sleep 2
+    rm -f building go *.open; start first $1 $2; first=$LAST; until_ '[ -e building ]'
+    touch second.open; start second $1 5m; second=$LAST; until_ 'grep -q same_path second.log'; sleep 2
     touch first.open; sleep 1; touch go; wait $first $second; [ "$(cat first.out second.out | xargs)" = "$1 $1" ]
 }
-try 30000000 || { echo "the control with a small input failed"; exit 99; }
-try 300000000 || { echo "expected both runs to end well; got: $(tail -qn1 first.log second.log | xargs -0)"; exit 1; }
+try 30000000 5m || { echo "the control with a small input failed"; exit 99; }
+try 300000000 5s && exit
+echo "expected the first run to end at its deadline, and the second to succeed; got: $(tail -qn2 first.log second.log)"
+grep -q "wasn't free within the --deadline" first.log && [ "$(cat second.out)" = 300000000 ]
