@@ -7,5 +7,5 @@ Status: fixed
 - **Cause.** A step takes its path before its input has come, so it can hold that while its producer waits for another.
 - **Fix.** The wait has the deadline, so a run ends by name and frees its paths. The circle itself can still form. See [the
   rule](../rule-deadlines.md).
-- **Test.** `a_wait_for_a_path_has_the_deadline_unless_its_own_run_will_free_it`, in
+- **Test.** `a_wait_for_a_path_that_another_run_has_ends_at_the_deadline`, in
   `crates/cli/tests/runs/attempts/lasting.rs`, and `checks/cases/same-path-large-input-deadlock`.

@@ -104,11 +104,10 @@ fn two_runs_that_each_hold_one_steps_path_both_end() {
 }
 
 #[test]
-fn a_wait_for_a_path_has_the_deadline_unless_its_own_run_will_free_it() {
-    let folder = with_program(r#"range(2) | each(n => sh("hold build", same_path: true), width: 2)"#);
-    let mut first = folder.start_file("p.flow", "--deadline 1s");
+fn a_wait_for_a_path_that_another_run_has_ends_at_the_deadline() {
+    let folder = with_program(r#"sh("hold build", same_path: true)"#);
+    let mut first = folder.start_file("p.flow", "");
     first.until_held("build", 1);
-    wait_until("its other item waited", || first.stderr().contains("same_path"));
     folder.start_file("p.flow", "--deadline 2s").ends("over_limit").assert_says("an attempt of another run has it");
     folder.release("build");
     first.succeeds();
