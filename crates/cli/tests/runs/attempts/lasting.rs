@@ -108,7 +108,9 @@ fn a_wait_for_a_path_that_another_run_has_ends_at_the_deadline() {
     let folder = with_program(r#"sh("hold build", same_path: true)"#);
     let mut first = folder.start_file("p.flow", "");
     first.until_held("build", 1);
-    folder.start_file("p.flow", "--deadline 2s").ends("over_limit").assert_says("an attempt of another run has it");
+    let second = folder.start_file("p.flow", "--deadline 2s").exits();
+    assert_eq!(second.status, "over_limit");
+    second.assert_says("an attempt of another run has it");
     folder.release("build");
     first.succeeds();
 }
