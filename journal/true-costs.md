@@ -54,9 +54,12 @@ stays in its file, and `serde_json` skips over values through a window, which gi
 | The journal's record, encoded, gathered and framed | 1,500 |
 | Checkpoints in the core, and the rest | 1,400 |
 
+The empty node, the last file's header and two of the three copies of each state are now freed, and the price is 5 KiB. At 64 MiB, 5,400
+outputs then finish in 46 MiB, and 14,000 end as `over_limit` at the 5,728th, in 43.
+
 The outputs of one cut are acknowledged by one record, so the commit can't be split. Dropping publishers between batches would save only
-the second row, and would have every output prepared twice. The price is now the measured one. To have no limit here, the cut itself
-would have to be on disk.
+the second row, and would have every output prepared twice.
+To have no limit here, the cut itself would have to be on disk.
 
 ## Stamps
 

@@ -13,4 +13,4 @@ Status: fixed
   the last item, and 7,000 of them take 114 to 118 MiB of 64.
 - **Fix.** A waiting output is charged what it was measured to take with its commit, so the documented limit is lower.
   Waiting outputs still can't go to disk. See [the design](../true-costs.md).
-- **Test.** `outputs_that_wait_for_a_command_keep_to_the_limit_or_end_the_run`.
+- **Test.** `too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit`.

@@ -49,6 +49,7 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> R
         |states: &[SinkState], syncs: &mut Syncs| states.iter().try_for_each(|state| prepare(state, syncs));
     let prepared = prepare_all(&others, &mut syncs).and_then(|()| syncs.gather(&files, SHARE_SINKS_MIN, prepare_all));
     let prepared = prepared.and_then(|()| remote::at_once(&uploads, |state| prepare(state, &mut Syncs::default())));
+    drop((uploads, files, others));
     let (sinks, acks): (Vec<_>, Vec<_>) = batch.into_inner().into_iter().unzip();
     // Even after a refusal, since the new folders of other sinks are among them.
     let new_folders = std::mem::take(&mut *root.unsynced.lock());
@@ -59,10 +60,9 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> R
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
     back_up(root, acks.iter())?;
-    root.journal.append(&match is_salvage {
-        false => Entry::Commit { record, acks: acks.clone() },
-        true => Entry::Salvaged { record, acks: acks.clone() },
-    })?;
+    let entry = if is_salvage { Entry::Salvaged { record, acks } } else { Entry::Commit { record, acks } };
+    root.journal.append(&entry)?;
+    let (Entry::Commit { acks, .. } | Entry::Salvaged { acks, .. }) = entry else { unreachable!("it is one of those") };
     if acks.iter().any(|state| state.kind == Kind::Uploads) {
         root.journal.append(&Entry::Completing)?;
     }

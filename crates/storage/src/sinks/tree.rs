@@ -196,6 +196,7 @@ impl Tree {
         }
         let record = manifest::encode_record(header, body);
         self.manifest.write(log.len, &record, &self.current.1)?;
+        self.current = Default::default();
         *log = log.then(&record);
         (self.verified, self.is_next_wrong) = (Place { log: *log, files: index + 1 }, false);
         Ok(())
@@ -320,6 +321,10 @@ impl Stager for Tree {
     fn pause(&mut self) {
         (self.files_since_pause, self.blanks) = (0, None);
         self.bodies.values_mut().for_each(Staged::close);
+        // An emptied map keeps a node, and thousands of trees may wait for one commit.
+        if self.bodies.is_empty() {
+            self.bodies = BTreeMap::new();
+        }
         self.manifest.close();
     }
 }

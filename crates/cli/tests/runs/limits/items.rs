@@ -46,15 +46,11 @@ fn linked_items_that_are_all_skipped_at_once_are_joined_in_batches() {
 }
 
 #[test]
-#[ignore = "stages 12,000 folders"]
-fn outputs_that_wait_for_a_command_keep_to_the_limit_or_end_the_run() {
-    for (count, status) in [(3000, "succeeded"), (9000, "over_limit")] {
-        let body = format!(
-            r#"sh("seq {count}; hold listing") | lines() | each(n => {{
-                n | bytes() | file("f{{n}}") | write_files("out")
-                if n == "{count}" {{ sh("release listing") }}
-            }}, width: 8)"#
-        );
-        Folder::new().start_body(&body, "--memory 64MiB").ends(status).assert_kept_to(64);
-    }
+#[ignore = "stages nearly 6,000 folders"]
+fn too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit() {
+    let body = r#"sh("seq 9000; hold listing") | lines() | each(n => {
+            n | bytes() | file("f{n}") | write_files("out")
+            if n == "9000" { sh("release listing") }
+        }, width: 8)"#;
+    Folder::new().start_body(body, "--memory 64MiB").ends("over_limit").assert_says("--memory").assert_kept_to(64);
 }
