@@ -38,6 +38,8 @@ const SUPERSEDED: &str = "It can't be resumed, since it is superseded. Submit it
 
 /// In doubt it isn't, and `resume` says why it can't tell.
 fn is_superseded(state: &Path) -> bool {
+    // The store may be why the run has ended.
+    offshoot_s3::limits::stop_waiting();
     let place = Record::read(state).ok().flatten().and_then(|record| record.group);
     place.is_some_and(|place| place.superseder().is_ok_and(|later| later.is_some()))
 }
