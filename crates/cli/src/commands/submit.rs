@@ -183,7 +183,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
             let text = format!("offshoot: {name}: {message}\n{}", way.in_service(id));
             Err(Error { status, text, coloured: None, refusal: None })
         }
-        Err(_) => Err(Error::failed(format!("run {id} ended, and somebody has resumed it since"))),
+        Err(_) => unreachable!("the run has ended"),
     }
 }
 

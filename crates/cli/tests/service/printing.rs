@@ -3,6 +3,7 @@
 use crate::relay::{mentions, relay};
 use crate::support::{Process, Service, assert_contains, eventually};
 use std::fs::File;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 /// Prints the file `first`. Once there is a `second`, it takes that away and prints it, or fails if it is empty.
 const PROGRAM: &str = r#"treatment main(at: String) {
@@ -67,6 +68,28 @@ fn a_follower_that_lags_behind_a_resume_prints_all_that_the_success_has() {
     service.order(&id, "resume", 200);
     service.expect(&id, "succeeded");
     service.write("go", "");
+    assert_eq!((follower.exit_code(), &*service.read("printed")), (Some(0), "one\ntwo\n"));
+}
+
+/// A restore of the database looks the same to it.
+#[test]
+fn a_follower_goes_on_if_the_ending_is_taken_back_before_its_last_look() {
+    let (service, id) = with_failed_run();
+    let ([asked, go], files_ended) = (["asked", "go"].map(|name| service.path(name)), AtomicU32::new(0));
+    let url = relay(&service.url, move |_, piece| {
+        if mentions(piece, "HEAD ") {
+            files_ended.fetch_add(1, SeqCst);
+        } else if mentions(piece, "GET ") && files_ended.load(SeqCst) == 2 {
+            _ = File::create(&asked);
+            eventually("the resume", || go.exists().then_some(()));
+        }
+        true
+    });
+    let mut follower = submit(&service, &["--wait", "--service", &url]);
+    eventually("the last look", || service.path("asked").exists().then_some(()));
+    service.order(&id, "resume", 200);
+    service.write("go", "");
+    give_second(&service, "two");
     assert_eq!((follower.exit_code(), &*service.read("printed")), (Some(0), "one\ntwo\n"));
 }
 

@@ -100,7 +100,8 @@ impl Client {
         Ok(())
     }
 
-    /// Gives the run once it has ended, and all that it had printed by then is copied. It may have been resumed since.
+    /// Gives the run once it has ended, and all that it had printed by then is copied. A resume or a restore may take an
+    /// ending back at any moment until then.
     pub async fn follow_to_end(
         &self,
         id: &str,
@@ -110,7 +111,7 @@ impl Client {
         loop {
             tokio::try_join!(self.follow(id, stdout), self.follow(id, stderr))?;
             let run = self.run(id).await?;
-            if !run.status.is_over() || self.has_all(id, stdout).await? {
+            if run.status.is_over() && self.has_all(id, stdout).await? {
                 return Ok(run);
             }
         }
