@@ -419,3 +419,44 @@ fn a_standby_is_refused_with_its_upgrade_step() {
     assert_contains(said, "start it with `--database postgres://");
     assert!(!place.path(".offshoot").exists());
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn an_attempt_that_a_woken_root_logs_just_before_the_fence_keeps_its_number_to_itself() {
+    const PROGRAM: &str = r#"treatment main(at: String) {
+        let first = sh('''cd "$AT"; touch began; until [ -e second ]; do sleep 0.05; done''', env: { AT: at })
+        sh('''cd "$AT"; echo >> a.starts; echo hello >&2; until [ -e end ]; do sleep 0.05; done''', env: { AT: at }, after: [first.status])
+    }"#;
+    with_shared(|shared| {
+        let (mut first, mut heir) = (shared.replica(&[]), Service::stopped());
+        let parameters = json!({ "at": first.path("") });
+        let id =
+            first.submit(&json!({ "program": "p.flow", "files": { "p.flow": PROGRAM }, "parameters": parameters }));
+        eventually("the first step", || first.path("began").exists().then_some(()));
+        let root = first.root_pid(&id);
+        first.kill();
+        first.freeze(root);
+
+        let [asked, go] = ["asked", "go"].map(|name| first.path(name));
+        let (name, url) = settings().into_iter().find(|(name, _)| name.contains("ENDPOINT")).unwrap();
+        let url = relay(&url, move |_, piece| {
+            if piece.starts_with(b"PUT ") && mentions(piece, "/keeper") {
+                _ = File::create(&asked);
+                eventually("the old root's line", || go.exists().then_some(()));
+            }
+            true
+        });
+        heir.environment.push((name, url));
+        shared.start(&mut heir, &[]);
+        eventually("the next root", || first.path("asked").exists().then_some(()));
+        first.shell(&format!("touch second; kill -CONT {root}"));
+        let log = || heir.text(&format!("/v1/runs/{id}/logs"));
+        eventually("the old root's line", || log().contains("hello").then_some(()));
+        first.write("go", "");
+        first.await_starts("a", 2);
+        first.write("end", "");
+        heir.expect(&id, "succeeded");
+        let attempt = |line| serde_json::from_str::<Value>(line).unwrap()["attempt"].clone();
+        assert_eq!(Vec::from_iter(log().lines().map(attempt)), [1, 2]);
+    });
+}

@@ -222,6 +222,10 @@ impl Live {
         }
         let earlier = Totals::of_state(&root.state).map_err(cannot("read the run's events"))?;
         let reports_to = launch.outbox.as_ref().map(|_| root.place.to_string_lossy().into_owned());
+        if let Some((folder, state)) = launch.outbox.as_ref().zip(reports_to.as_ref()).filter(|_| incarnation > 1) {
+            let outbox = Outbox::for_root(folder, state, root.store.incarnation());
+            outbox.and_then(|it| log_writer.follow_earlier_roots(it)).map_err(cannot("start reporting"))?;
+        }
         let numbering = log_writer.numbering.clone();
         let standing = Standing::new(launch.group, root.reception.clone());
         if launch.is_served && launch.bulletin.is_none() {

@@ -35,6 +35,10 @@ impl Numbering {
         }
     }
 
+    pub fn recall_records(&mut self, records: &[u8]) {
+        attempts_in(records).for_each(|(name, attempt)| self.recall(name, attempt));
+    }
+
     /// An attempt that printed nothing is only in the events.
     pub fn recall_events(&mut self, state: &Path) -> io::Result<()> {
         let events = match File::open(state.join(EVENTS)) {
@@ -60,7 +64,7 @@ impl Numbering {
     /// The entries that say as much as some records of the log and some events.
     pub fn summarize(records: &[u8], events: &[u8]) -> Vec<u8> {
         let (mut numbering, mut entries) = (Self::default(), Vec::new());
-        attempts_in(records).for_each(|(name, attempt)| numbering.recall(name, attempt));
+        numbering.recall_records(records);
         events.split(|&byte| byte == b'\n').for_each(|line| numbering.recall_event(line));
         for (kind, names) in [(OWN_ENTRY, numbering.own), (BELOW_ENTRY, numbering.below)] {
             for (key, attempt) in names {

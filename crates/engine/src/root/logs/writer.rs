@@ -7,6 +7,7 @@ use super::limit::{Limit, Part, is_log_of};
 use super::masks::Masks;
 use super::numbering::Numbering;
 use crate::intermittent::Receiver;
+use crate::root::reporting::Outbox;
 use crate::root::rolling::{Rolling, kept_from};
 use bytes::Bytes;
 use offshoot_commands::SecretForms;
@@ -105,6 +106,15 @@ impl LogWriter {
             clock: || 0,
             time: 0,
         })
+    }
+
+    /// Carries on after all that earlier roots will ever have sent to the store.
+    pub(in crate::root) fn follow_earlier_roots(&mut self, outbox: Outbox) -> io::Result<()> {
+        let mut clock = Vec::new();
+        Entry::clock(0).encode(&mut clock);
+        self.file.write_all(&clock)?;
+        self.length += clock.len() as u64;
+        outbox.take_log_over(|records| self.numbering.lock().recall_records(records))
     }
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {

@@ -192,7 +192,7 @@ impl Outbox {
         let Self { folder, state, progress: Some(Progress { author, cursors }) } = self else { return Ok(false) };
         let before = *cursors;
         let sends = (SENT.into_iter().zip(cursors.iter_mut()))
-            .map(|(report, cursor)| cursor.send(report, (&**folder, &**state), *author, has_run));
+            .map(|(report, cursor)| cursor.send(report, (&**folder, &**state), *author, has_run, |_| {}));
         let sent = wait_for_all(sends);
         let has_sent = before != *cursors;
         if has_sent {
@@ -200,6 +200,14 @@ impl Outbox {
             _ = self.save();
         }
         sent.map(|_| has_sent)
+    }
+
+    /// Sends the log, which must have a new record, so that no earlier root adds to it any more. `recall` is given what
+    /// they have added since [`Outbox::renew`], which came before this root's fence.
+    pub(in crate::root) fn take_log_over(mut self, recall: impl FnMut(&[u8])) -> io::Result<()> {
+        let Some(Progress { author, cursors: [_, log, _] }) = &mut self.progress else { return Ok(()) };
+        wait_for_all([log.send(Report::Log, (&self.folder, &self.state), *author, false, recall)])?;
+        self.save()
     }
 
     /// Empties the files for the next root. Its state folder gets the summary, and the log and events that follow it, from
@@ -246,6 +254,7 @@ impl Cursor {
         (folder, state): (&Path, &str),
         author: Author,
         has_run: bool,
+        mut pass_over: impl FnMut(&[u8]),
     ) -> io::Result<()> {
         let file = match File::open(report.path(folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
@@ -271,6 +280,8 @@ impl Cursor {
                 self.file += there.data.len() as u64;
             } else if there.author.incarnation > author.incarnation && !has_run {
                 break;
+            } else {
+                pass_over(&there.data);
             }
             let steps = self.series / summary::STEP_BYTES;
             self.series += there.data.len() as u64;
