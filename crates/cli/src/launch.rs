@@ -68,8 +68,8 @@ impl Served {
             let (outcome, owes_finally) = (error.outcome(), offshoot_run::is_interrupted(state));
             let is_shared = offshoot_run::folder::local(state) != state;
             let is_forestalled = |id| is_shared && Record::read(state).is_ok_and(|it| it.is_some_and(|it| it.id != id));
-            let cause =
-                Cause::of(&outcome, state).or_else(|| new_id.is_some_and(is_forestalled).then_some(Cause::Forestalled));
+            let cause = offshoot_run::cause_of(&outcome, state)
+                .or_else(|| new_id.is_some_and(is_forestalled).then_some(Cause::Forestalled));
             _ = Ending { refusal: error.refusal, ..Ending::now(outcome, cause, owes_finally) }.save(state, true);
         }
         error

@@ -24,7 +24,8 @@ pub mod term;
 
 pub use briefing::Briefing;
 pub use error::Error;
+pub use offshoot_custody::{Cause, Refusal};
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
-pub use outcome::{Cause, Ending, Refusal, as_parked, begin_parking, is_interrupted, is_parking};
+pub use outcome::{Ending, as_parked, begin_parking, cause_of, is_interrupted, is_parking};
 pub use record::Record;
 pub use sources::Sources;

@@ -2,6 +2,7 @@
 
 use crate::folder::{self, OUTCOME};
 use offshoot_core::{Outcome, Status};
+use offshoot_custody::{Cause, Refusal};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,43 +28,13 @@ pub struct Ending {
     pub is_left_to_its_release: bool,
 }
 
-/// Why a run isn't a root's to carry on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Refusal {
-    /// Another root has its local folder.
-    StillGoing,
-    /// Its term had an heir before it could begin.
-    TakenOver,
-    /// Another root has fenced it since.
-    Replaced,
-}
-
-impl Refusal {
-    /// Roots before release 0.5.0 said it only in words, which can't change any more.
-    fn in_earlier_words(message: &str) -> Option<Self> {
-        let words = [
-            ("another service took it over, or it was resumed elsewhere", Self::TakenOver),
-            ("another root has taken over the run", Self::Replaced),
-        ];
-        words.into_iter().find(|(words, _)| message.starts_with(words)).map(|(_, refusal)| refusal)
-    }
-}
-
-/// What ended a service's root through no fault of the run. The service resumes such a run, so `finally` waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cause {
-    /// By anything but the service, such as a shutdown.
-    Stopped,
-    /// That of the run's folder.
-    FullDisk,
-    /// Of the store that holds the state.
-    Outage,
-    /// The run had nothing left to do but to wait for one.
-    Approval,
-    /// It was to begin the run, but a root of an earlier term, which had stalled, did so first.
-    Forestalled,
+/// Roots before release 0.5.0 said it only in words, which can't change any more.
+fn refusal_in_earlier_words(message: &str) -> Option<Refusal> {
+    let words = [
+        ("another service took it over, or it was resumed elsewhere", Refusal::TakenOver),
+        ("another root has taken over the run", Refusal::Replaced),
+    ];
+    words.into_iter().find(|(words, _)| message.starts_with(words)).map(|(_, refusal)| refusal)
 }
 
 static IS_PARKING: AtomicBool = AtomicBool::new(false);
@@ -87,19 +58,17 @@ pub fn as_parked(outcome: Outcome) -> Outcome {
     }
 }
 
-impl Cause {
-    /// What this process has met that explains a failure. `state` is as it was given, and must be a service's.
-    pub fn of(outcome: &Outcome, state: &Path) -> Option<Self> {
-        let local = folder::local(state);
-        let is_full = || offshoot_os::has_lacked_room() || offshoot_os::lacks_room(&local);
-        match outcome.status {
-            _ if outcome.exit_code.is_some() || outcome.recurs => None,
-            Status::Invalid | Status::OverLimit if is_full() => Some(Self::FullDisk),
-            Status::Invalid | Status::Failed if local != state && offshoot_s3::limits::has_met_outage() => {
-                Some(Self::Outage)
-            }
-            _ => None,
+/// What this process has met that explains a failure. `state` is as it was given, and must be a service's.
+pub fn cause_of(outcome: &Outcome, state: &Path) -> Option<Cause> {
+    let local = folder::local(state);
+    let is_full = || offshoot_os::has_lacked_room() || offshoot_os::lacks_room(&local);
+    match outcome.status {
+        _ if outcome.exit_code.is_some() || outcome.recurs => None,
+        Status::Invalid | Status::OverLimit if is_full() => Some(Cause::FullDisk),
+        Status::Invalid | Status::Failed if local != state && offshoot_s3::limits::has_met_outage() => {
+            Some(Cause::Outage)
         }
+        _ => None,
     }
 }
 
@@ -150,7 +119,7 @@ impl Ending {
         } = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
         let time = time.or_else(|| path.metadata().ok()?.modified().ok().map(seconds))?;
         let is_of_earlier_release = added_engine_seconds.is_none();
-        let refusal = if is_of_earlier_release { Refusal::in_earlier_words(&outcome.message) } else { refusal };
+        let refusal = if is_of_earlier_release { refusal_in_earlier_words(&outcome.message) } else { refusal };
         let added_engine_seconds = added_engine_seconds.unwrap_or(outcome.engine_seconds);
         (version == VERSION).then_some(Self {
             time,

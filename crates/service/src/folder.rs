@@ -99,8 +99,8 @@ impl RunFolder {
         self.root_term().exists()
     }
 
-    pub fn is_of_term(&self, term: &offshoot_run::term::Term) -> bool {
-        std::fs::read_to_string(self.root_term()).is_ok_and(|name| name == term.name)
+    pub fn term(&self) -> Option<String> {
+        std::fs::read_to_string(self.root_term()).ok()
     }
 
     /// Whether a root has been started that isn't yet forgotten.

@@ -26,7 +26,7 @@ impl Interruption {
             _ if self.reception.is_cancelled_by_service() => None,
             Status::Cancelled if offshoot_run::is_parking() => Some(Cause::Approval),
             Status::Cancelled => Some(Cause::Stopped),
-            _ => Cause::of(main, state),
+            _ => offshoot_run::cause_of(main, state),
         });
         cause.map(|cause| self.found.get_or_init(|| (cause, main.clone()))).is_some()
     }

@@ -250,7 +250,8 @@ impl Successor {
         let announce = || url.filter(|_| must_announce).map_or(Ok(()), offshoot_run::take_overs::announce);
         let is_our_term = || {
             let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
-                Some(url) => announce().and_then(|()| term::succeed(url, term))?,
+                Some(url) => announce()
+                    .and_then(|()| term.map_or_else(|| term::succeed_by_hand(url).map(|()| true), Term::succeed))?,
                 None => !term.map_or(Ok(false), Term::has_heir)?,
             };
             has_heir.set(!is_ours);
@@ -341,10 +342,15 @@ impl Root {
                 };
                 return create().map_err(|it: offshoot_storage::Error| it.to_string());
             };
-            let begun = process.runtime().spawn_blocking(move || term.begin());
+            let begun =
+                process.runtime().spawn_blocking(move || term.begin().map(|is_keeper| (!is_keeper).then_some(term)));
             let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));
-            process.runtime().block_on(begun).expect("it doesn't panic").map_err(|error| error.to_string())?;
-            store.map_err(|error| error.to_string())
+            let latecomer =
+                process.runtime().block_on(begun).expect("it doesn't panic").map_err(|it| it.to_string())?;
+            let store = store.map_err(|error| error.to_string())?;
+            // If its own term has ended instead, the root finds that out before it runs anything.
+            latecomer.as_ref().map(Term::succeed).transpose().map_err(|error| error.to_string())?;
+            Ok(store)
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);
         Ok(Self { presence: None, process, reception, place, state, store, events, records: None })

@@ -510,7 +510,7 @@ impl Queue {
         match row.terms {
             _ if self.is_shared() && row.run.status == RunStatus::Queued => {
                 let keeper = glance(&row, |term| Term::last(&term.state)).await;
-                keeper.is_none_or(|keeper| keeper.is_some_and(|keeper| row.is_later(&keeper)))
+                keeper.is_none_or(|keeper| keeper.is_some_and(|keeper| row.tenure().is_later(&keeper.name)))
             }
             0 => self.may_be_in_store(&row) || folder.path.exists(),
             _ => folder.has_had_root(),
@@ -522,15 +522,9 @@ impl Queue {
         if !(self.is_shared() && row.is_resumable() && row.term_in_store().is_some()) {
             return Ok(None);
         }
-        let row = row.clone();
-        let look = move || {
-            let Some(keeper) = Term::last(&row.run.state)?.filter(|keeper| row.is_later(keeper)) else {
-                return Ok(None);
-            };
-            keeper.ending().map(|ending| Some((keeper, ending.map(|ending| ending.status))))
-        };
+        let (state, tenure) = (row.run.state.clone(), row.tenure());
         let unavailable = |error| Error::Unavailable(format!("cannot look for the run's last root: {error}"));
-        blocking(move || look().map_err(unavailable)).await
+        blocking(move || Term::later(&state, &tenure).map_err(unavailable)).await
     }
 
     /// Without replicas, whether such a run has a root at work.

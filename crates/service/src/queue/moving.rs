@@ -145,7 +145,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving) -> R
 /// Whether the bucket knows more of the run than this folder, which is then a backup.
 fn has_gone_on(row: &Row, term: &Term) -> Result<bool> {
     let keeper = Term::last(&term.state).map_err(Error::cannot("look for it in the bucket"))?;
-    Ok(keeper.is_some_and(|keeper| keeper != *term && !row.is_earlier(&keeper)))
+    Ok(keeper.is_some_and(|keeper| keeper != *term && !row.tenure().is_earlier(&keeper.name)))
 }
 
 fn copy_history(queue: &Queue, row: &Row, term: &Term) -> Result {
@@ -160,7 +160,7 @@ fn copy_history(queue: &Queue, row: &Row, term: &Term) -> Result {
         let has_succeeded = run.status == RunStatus::Ended(Status::Succeeded)
             && (super::shows_success(None, &folder)? || row.edition < offshoot_graph::Release::V0_2);
         let end = || if has_succeeded { term.end(&Outcome::new(Status::Succeeded, "")) } else { Ok(()) };
-        term.begin().and_then(|()| end()).map_err(Error::cannot("copy its ending"))?;
+        term.note_as_keeper().and_then(|()| end()).map_err(Error::cannot("copy its ending"))?;
     }
     folder.note_term(&term.name)
 }

@@ -6,6 +6,7 @@
 use super::database::{Db, values};
 use super::{Queue, rows, supervisor};
 use crate::{Result, blocking};
+use offshoot_custody::{SILENCE_MAX, Witness};
 use offshoot_orchestrator::Releases;
 use offshoot_run::take_overs::Lookout;
 use parking_lot::Mutex;
@@ -17,39 +18,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
-/// A replica's claims expire this long after its last heartbeat.
-pub const SILENCE_MAX: Duration = Duration::from_secs(3);
-/// After an outage, this is time enough for every replica to give up a dead connection and to make another.
-const RETURN_TIME_MAX: Duration = Duration::from_secs(15);
 /// A replica that has had no answer from the store for this long lets its claims expire, since others may reach it.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(15);
 const STORE_PROBE_PERIOD: Duration = Duration::from_secs(1);
 const CLAIMS_REVIEW_PERIOD: Duration = Duration::from_secs(5);
 /// Fewer orphans than this aren't worth sharing out.
 const TAKEN_AT_ONCE_MIN: u32 = 32;
-
-/// Tells another replica's silence from an outage, by whether this one was heard meanwhile. Times are the database's.
-#[derive(Clone, Copy, Default)]
-pub struct Witness {
-    last_heartbeat: Option<f64>,
-    /// It has been heard without a gap since then.
-    steady_since: f64,
-    /// Until then, those that were last heard before that may be on their way back.
-    lenient_until: f64,
-}
-
-impl Witness {
-    /// Notes a heartbeat. A replica whose last one is in the range that this gives has expired.
-    pub fn heard(&mut self, now: f64) -> std::ops::Range<f64> {
-        let silence = SILENCE_MAX.as_secs_f64();
-        match self.last_heartbeat.replace(now) {
-            Some(last) if (0.0..silence / 2.0).contains(&(now - last)) => {}
-            Some(_) => (self.steady_since, self.lenient_until) = (now, now + RETURN_TIME_MAX.as_secs_f64()),
-            None => (self.steady_since, self.lenient_until) = (now, now + silence),
-        }
-        (if now < self.lenient_until { self.steady_since } else { 0.0 })..now - silence
-    }
-}
 
 /// Renews a replica's claims, and ends those that have expired.
 pub fn heartbeat(db: &dyn Db, replica: &str, now: f64, witness: &mut Witness) -> Result {

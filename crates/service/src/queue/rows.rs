@@ -12,6 +12,7 @@ use super::shares;
 use crate::model::{Run, RunStatus, Submission};
 use crate::{Error, Result, random_hex};
 use offshoot_core::Status;
+use offshoot_custody::{Change, Claim, Tenure};
 use offshoot_graph::{Location, Release};
 use offshoot_orchestrator::protocol::VERSION;
 use offshoot_run::term::Term;
@@ -68,22 +69,30 @@ impl Row {
         self.run.status.is_over() && self.run.status != RunStatus::Ended(Status::Succeeded)
     }
 
-    /// Whether a term is one of this run's since it last left the queue.
-    pub fn is_recent(&self, term: &Term) -> bool {
-        term.name == self.first_term || self.terms_at(term) >= Some(self.terms)
+    /// `opened_at` is when the service started.
+    pub fn claim(&self, opened_at: f64, has_new_id: bool) -> Claim {
+        let run = &self.run;
+        // An answer or a time-out also queues a run, unasked. So one that has waited counts from when it stopped.
+        let asked_at = if self.has_waited { self.known_ending.unwrap_or(run.submitted_at) } else { run.queued_at };
+        Claim {
+            tenure: self.tenure(),
+            is_cancelling: run.cancelling,
+            deaths: run.deaths,
+            has_run: self.has_run,
+            has_waited: self.has_waited,
+            known_ending: self.known_ending,
+            has_again: !self.again.is_empty(),
+            is_restored: self.is_restored,
+            has_new_id,
+            has_own_state: run.state.ends_with(&run.id),
+            was_submitted_earlier: run.submitted_at < opened_at,
+            was_asked_for_earlier: asked_at < opened_at,
+        }
     }
 
-    /// Whether the run had left the queue more often by that term than this row knows.
-    pub fn is_later(&self, term: &Term) -> bool {
-        self.terms_at(term) > Some(self.terms)
-    }
-
-    pub fn is_earlier(&self, term: &Term) -> bool {
-        self.terms_at(term).is_some_and(|terms| terms < self.terms)
-    }
-
-    fn terms_at(&self, term: &Term) -> Option<u32> {
-        term.name.strip_prefix(&self.run.id)?.split('-').nth(1)?.parse().ok()
+    pub fn tenure(&self) -> Tenure {
+        let (run, term, first_term) = (self.run.id.clone(), self.term.clone(), self.first_term.clone());
+        Tenure { run, count: self.terms, term, first_term }
     }
 }
 
@@ -351,14 +360,16 @@ pub fn abandon(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "replica = NULL, turn = ''", &[])
 }
 
-/// The same for a row from a backup, which learns that its run has left the queue again since.
-pub fn catch_up_with(db: &dyn Db, row: &Row, keeper: &Term) -> Result<Option<Row>> {
-    set_in_term(
-        db,
-        row,
-        "replica = NULL, turn = '', turns = ?3, first_turn = ?4",
-        values![row.terms_at(keeper), keeper.name],
-    )
+pub fn change(db: &dyn Db, row: &Row, change: &Change) -> Result<Option<Row>> {
+    match change {
+        Change::NoteCancelling => note_cancelling(db, row),
+        Change::ForgetAgain => forget_again(db, row),
+        Change::Abandon => abandon(db, row),
+        Change::CatchUp(term) => {
+            let columns = "replica = NULL, turn = '', turns = ?3, first_turn = ?4";
+            set_in_term(db, row, columns, values![row.tenure().count_at(term), term])
+        }
+    }
 }
 
 pub fn set_release(db: &dyn Db, row: &Row, release: &str) -> Result<Option<Row>> {
@@ -464,7 +475,7 @@ pub fn mark_as_maybe_begun(db: &dyn Db, id: &str) -> Result {
 pub fn learn_of_term(db: &dyn Db, row: &Row, keeper: &Term, has_run: bool) -> Result {
     let sql = "UPDATE runs SET turns = ?3, turn = ?4, first_turn = ?4, has_run = has_run OR ?5
         WHERE id = ?1 AND turn = ?2 AND finished_at IS NOT NULL";
-    db.execute(sql, values![row.run.id, row.term, row.terms_at(keeper), keeper.name, has_run])
+    db.execute(sql, values![row.run.id, row.term, row.tenure().count_at(&keeper.name), keeper.name, has_run])
 }
 
 /// Such a row is queued again if that term hasn't ended. Cancel it in the same transaction, since it may be superseded.

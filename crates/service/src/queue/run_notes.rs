@@ -35,7 +35,7 @@ impl Stage {
         Self { queued_at: microseconds(row.run.queued_at), known_ending: row.known_ending.map(microseconds) }
     }
 
-    fn is_passed_by(&self, row: &Row) -> bool {
+    pub fn is_passed_by(&self, row: &Row) -> bool {
         let now = Self::of(row);
         // A run that waits is also queued by an answer, but none begins to wait while it is being cancelled.
         if row.has_waited { now.known_ending > self.known_ending } else { now.queued_at > self.queued_at }

@@ -4,7 +4,8 @@ use super::rows::Row;
 use super::{Queue, admission, groups, replicas};
 use crate::Result;
 use crate::model::Submission;
-use crate::root::{Assignment, Root, Site, StartMode};
+use crate::root::{Assignment, Root, Site};
+use offshoot_custody::StartMode;
 use std::path::Path;
 
 impl Queue {

@@ -6,7 +6,7 @@ use crate::model::Submission;
 use crate::options::{DATABASE_VARIABLE, WEBHOOK_VARIABLE};
 use crate::queue::Uploads;
 use crate::{Error, Result, TOKEN_VARIABLE, reports, reuse};
-use offshoot_core::Outcome;
+use offshoot_custody::StartMode;
 use offshoot_engine::reporting::Report;
 use offshoot_graph::{Confinement, Release};
 use offshoot_os::supervise::PASS_ENV_VARIABLE;
@@ -20,20 +20,6 @@ use std::io;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-
-/// What a new root is for.
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum StartMode {
-    /// No root of this run has ever been started.
-    Begin,
-    /// Resume the run if anything of it was saved, and otherwise begin it.
-    CarryOn,
-    /// Something of it is known to be saved.
-    Resume,
-    /// Run only `finally`, and end like this.
-    WindUp(Outcome),
-}
 
 /// All that is the same on any machine.
 #[derive(Serialize, Deserialize)]

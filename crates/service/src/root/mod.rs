@@ -7,13 +7,14 @@ mod lookouts;
 mod remains;
 mod resumptions;
 
-pub use assignment::{Assignment, Site, StartMode};
+pub use assignment::{Assignment, Site};
 pub use keeper::root_keeper;
 pub use resumptions::Resumption;
 
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking};
 use offshoot_core::Request;
+use offshoot_custody::{NEVER_STARTED, StartMode};
 use offshoot_graph::Release;
 use offshoot_run::{Ending, Record};
 use serde::{Deserialize, Serialize};
@@ -32,9 +33,6 @@ const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// How soon a root that is still starting is told of a cancel again, and how often one that knows is asked.
 const CANCEL_RETRY: Duration = Duration::from_millis(20);
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
-
-/// How the root of a run that was cancelled first has ended.
-pub const NEVER_STARTED: &str = "it was never started";
 
 /// What a folder says of its roots, once none is live.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -9,6 +9,8 @@ mod sqlite;
 
 pub use address::Address;
 pub use postgres::News;
+#[cfg(test)]
+pub use sqlite::Sqlite;
 
 use crate::{Error, Result};
 use serde::de::DeserializeOwned;

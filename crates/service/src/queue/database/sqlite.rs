@@ -46,6 +46,14 @@ impl Sqlite {
         reserve_room(&log);
         Ok(Self { connection, log })
     }
+
+    #[cfg(test)]
+    pub fn in_memory() -> Self {
+        let mut connection = Connection::open_in_memory().unwrap();
+        connection.set_prepared_statement_cache_capacity(STATEMENTS_CACHED_MAX);
+        migrate(&mut connection).unwrap();
+        Self { connection, log: PathBuf::new() }
+    }
 }
 
 impl Db for Sqlite {

@@ -3,11 +3,11 @@
 //! A restored database may have forgotten a later run, so no run gets a root before it has read its group's note.
 
 use super::Supervisor;
-use super::inheritance::in_store;
 use crate::queue::groups::{self, with_note};
 use crate::queue::{GLANCE_TIME_MAX, Queue, persist};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
+use offshoot_custody::Driver;
 use offshoot_run::Record;
 use offshoot_run::group::{Note, Place};
 use offshoot_run::term::Term;
@@ -71,7 +71,7 @@ impl Supervisor {
     }
 
     async fn yield_to(&mut self, later: String) {
-        self.change(move |db, row| groups::yield_to(db, row, &later)).await;
+        self.change_row(move |db, row| groups::yield_to(db, row, &later)).await;
         self.refresh().await;
     }
 
@@ -114,9 +114,9 @@ async fn is_left_running(queue: &Queue, id: &str, state: &str) -> bool {
     let last = |state: &str| Term::last(state).map_err(Error::cannot("look for a run's last root"));
     let Some(keeper) = on_state(state, last).await else { return false };
     let row = persist(|| queue.row_if_any(id)).await;
-    !row.is_some_and(|row| row.run.status.is_over() && !row.is_later(&keeper))
+    !row.is_some_and(|row| row.run.status.is_over() && !row.tenure().is_later(&keeper.name))
         && keeper.name.starts_with(id)
-        && in_store("look for a run's ending", &keeper, Term::ending).await.is_none()
+        && super::notes::ending(state, &keeper.name).await.is_none()
 }
 
 fn lease_and_grace(state: &str) -> Result<Option<(Duration, Duration)>> {

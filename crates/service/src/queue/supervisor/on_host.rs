@@ -1,11 +1,11 @@
 //! A replica's side of [a root that runs on a host](crate::root::hosted).
 
-use super::{RootEnd, Supervisor};
-use crate::queue::replicas::SILENCE_MAX;
+use super::Supervisor;
 use crate::queue::rows;
+use crate::root::Traces;
 use crate::root::hosted::{Job, News, Order};
-use crate::root::{StartMode, Traces};
 use crate::{Error, Result};
+use offshoot_custody::{Driver, RootEnd, SILENCE_MAX, StartMode};
 use offshoot_orchestrator::{RootClient, Tether};
 use std::io;
 use tokio::time::timeout;
@@ -45,16 +45,11 @@ impl Supervisor {
             Err(error) => {
                 log!("lost touch with host {host:?}, which has the root of run {id}: {error}");
                 loop {
-                    self.change(rows::abandon).await;
+                    self.change_row(rows::abandon).await;
                     self.refresh().await;
                 }
             }
         }
-    }
-
-    /// The next root gets a new folder, which knows nothing of the last.
-    pub(super) fn leave_host(&mut self) {
-        self.has_root_elsewhere |= self.traces_on_host.as_mut().is_some_and(|it| std::mem::take(it).has_begun);
     }
 }
 

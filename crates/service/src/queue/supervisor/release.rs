@@ -3,6 +3,7 @@
 use super::Supervisor;
 use crate::queue::{RETRY_PAUSE, persist, replicas, rows};
 use crate::{Error, Result};
+use offshoot_custody::Driver;
 use offshoot_graph::Release;
 use offshoot_orchestrator::Releases;
 use offshoot_orchestrator::protocol::VERSION;
@@ -20,7 +21,7 @@ impl Supervisor {
             self.queue.database.read(move |db| replicas::can_another_start(db, &own, &release))
         };
         if persist(look).await {
-            self.change(rows::abandon).await;
+            self.change_row(rows::abandon).await;
             self.refresh().await;
         }
     }
@@ -42,7 +43,7 @@ impl Supervisor {
                 if !release.is_empty() {
                     log!("run {id} changes its release: {lack}, with no other in --releases");
                 }
-                self.change(|db, row| rows::set_release(db, row, VERSION)).await;
+                self.change_row(|db, row| rows::set_release(db, row, VERSION)).await;
             } else if self.row.run.cancelling || !self.queue.is_shared() {
                 return Err(Error::Invalid(lack));
             } else {
@@ -58,7 +59,7 @@ impl Supervisor {
     /// After a root that has refused the run, and so touched nothing. `--releases` can then still finish it.
     pub(super) async fn give_back_to_its_release(&mut self) {
         let release = self.row.edition.last_compatible().to_string();
-        self.change(move |db, row| rows::set_release(db, row, &release)).await;
+        self.change_row(move |db, row| rows::set_release(db, row, &release)).await;
         self.refresh().await;
     }
 

@@ -7,15 +7,17 @@ mod ports;
 #[allow(dead_code)]
 mod postgres;
 mod released;
+mod simulator;
 
 use super::database::{Database, Db};
-use super::replicas::{self, Witness};
+use super::replicas;
 use super::rows::{self, Cancel, Key, NewRun, Owner, Row};
 use super::{expiry, groups, listing, opening, parameters, shares, webhook};
 use crate::model::{RunFilter, RunStatus, Submission};
 use crate::{Error, Result};
 use futures::future::join_all;
 use offshoot_core::Status;
+use offshoot_custody::Witness;
 use std::time::Duration;
 
 /// Each test is given two replicas' connections. With SQLite, they are the same.
@@ -213,7 +215,7 @@ async fn a_term_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
     let (one, other) = tokio::try_join!(a.write(take), b.write(take))?;
     let [taken] = <[Row; 1]>::try_from([one, other].concat()).unwrap();
     assert!(taken.term != stale.term && taken.first_term == stale.term);
-    assert!(taken.is_recent(&stale.term_in_store().unwrap()));
+    assert!(taken.tenure().is_recent(&stale.term));
     a.write(move |db| {
         assert!(rows::count_death(db, &stale, None)?.is_none() && rows::abandon(db, &stale)?.is_none());
         assert!(rows::finish(db, &stale, Status::Failed, "", None)?.is_none());
@@ -222,7 +224,7 @@ async fn a_term_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
         rows::finish(db, &taken, Status::Cancelled, "", None)?.unwrap();
         rows::resume(db, "run", &["deploy".into()], 10)?;
         let resumed = claim_all(db, "b")?.remove(0);
-        assert!(resumed.again == ["deploy"] && !resumed.is_recent(&taken.term_in_store().unwrap()));
+        assert!(resumed.again == ["deploy"] && !resumed.tenure().is_recent(&taken.term));
         assert!(rows::finish(db, &taken, Status::Cancelled, "", None)?.is_none());
         Ok(())
     })
