@@ -54,17 +54,19 @@ of these was built.
 
 **Test.** `open_bug_an_item_that_is_read_again_stops_its_once_command`, in `crates/sim/tests/stories/waste.rs`, is expected to panic.
 
-**In 0.5.0.** Five of 100,000 fresh seeds failed before these fixes. Each known seed was replayed:
+**In 0.5.0.** Five of 100,000 fresh seeds failed before these fixes, and 4 of another 100,000 after them. Each known seed was replayed:
 
 | Seed | What it shows |
 |---|---|
 | 961018823 | [short-end-drops-retained-output](short-end-drops-retained-output.md), fixed |
 | 977020061 | [pool-replaces-abandoned-engine](pool-replaces-abandoned-engine.md), fixed |
 | 800504289 | [recalled-chunk-waits-for-memory](recalled-chunk-waits-for-memory.md), fixed |
-| 311267037, 743301559, 720131958, 92106214, 800029794 | [lost-pages-cost-no-attempt](lost-pages-cost-no-attempt.md) |
+| 311267037, 743301559, 720131958, 92106214, 800029794, 971065831, 971092438 | [lost-pages-cost-no-attempt](lost-pages-cost-no-attempt.md) |
 | 970081398 | [deep-adoption-is-already-over](deep-adoption-is-already-over.md) |
 | 800186317, 800238403 | As above. Both still fail. |
 | 720072183 | With one place, 524 bytes must wait in a spool of 493. `over_limit` looks right, but the checker wants to see the spool overfull. |
 | 970024359 | Linked items are remade without end, with a spool of 64 bytes and 31% of writes refused. It should end as `over_limit`. |
+| 971087956 | Circles with a spool of 89 bytes, also once pages are no longer lost. Not traced further. |
+| 971076914 | [tiny-spool-hangs-after-rewind](tiny-spool-hangs-after-rewind.md) |
 | 970051993 | A retry moves to another engine of its pool, where a running command gives way to it and so runs twice. |
 | 970099842 | A retry takes back the output of an `each` with no items, and so restarts the command that reads it. |
