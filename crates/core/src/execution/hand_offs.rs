@@ -1,7 +1,8 @@
 //! A scope that runs on another engine: shipping it, telling it where its inputs are, and hearing from it.
 
 use super::agenda::Deferred;
-use super::named_pools::pool_name;
+use super::named_pools::{claim_of, pool_name};
+use super::queueing::has_input;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
 use crate::checkpoints::{Checkpoint, Update};
@@ -60,6 +61,7 @@ impl Execution {
             leaders: self.leaders_of(id),
             dormant: self.dormant_runner(id),
             may_queue: self.may_queue(id),
+            has_input: has_input(self, id),
             may_race: self.may_race(id),
             kind: (self.frames[self.nodes[id].frame].plan_id, self.nodes[id].index),
             nests: self.plans[&body].steps.iter().any(|step| step.contents.has(Contents::HAND_OFF)),
@@ -440,6 +442,7 @@ impl Execution {
             foreseen,
             keeps_width,
             last_items,
+            claim: claim_of(self, id),
         })
     }
 

@@ -1,6 +1,7 @@
 //! A pool with a name lasts as long as the steps that can use it, in the frame that declares it. Its users may read one
 //! another's output, so placement is told how far that has come.
 
+use super::hand_offs::pool_owner;
 use super::{Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::Path;
 use crate::placement::{HandOffId, PoolLifetime, Supply};
@@ -24,6 +25,17 @@ fn lifetime(frame: FrameId, variable: u32) -> PoolLifetime {
 
 fn variable_of(expr: &Expr) -> Option<u32> {
     if let Expr::Var(variable) = expr { Some(*variable) } else { None }
+}
+
+/// For a user of a named pool that can run: the nearest `each` around it that has more items to start, and its width.
+pub(super) fn claim_of(execution: &Execution, id: NodeId) -> Option<(u64, usize)> {
+    pool_name(&execution.nodes[id].step().node).filter(|_| execution.supply_of(id) == Supply::Ended)?;
+    execution.ancestry(execution.nodes[id].frame).find_map(|frame| match execution.frames[frame].parent {
+        Parent::Item { node, .. } if execution.last_items(node).is_none() => {
+            Some((pool_owner(node), execution.width_of(node) as usize))
+        }
+        _ => None,
+    })
 }
 
 impl Execution {

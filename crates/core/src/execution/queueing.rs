@@ -2,8 +2,15 @@
 
 use super::{Execution, NodeId, Parent, Producer};
 use crate::placement::HandOffId;
-use crate::plan::{Contents, Plan};
-use offshoot_graph::Op;
+use crate::plan::{Contents, Plan, Step, bodies};
+use offshoot_graph::{Op, Place};
+
+/// Whether a scope reads streams from outside it, or has steps on the root, as a source is.
+pub(super) fn has_input(execution: &Execution, id: NodeId) -> bool {
+    let is_on_root = |step: &Step| matches!(step.node.op, Op::Scope { place: Place::Root, .. });
+    !execution.nodes[id].inputs().is_empty()
+        || bodies(&execution.nodes[id].step().node.op).any(|body| execution.plans[&body].own_steps().any(is_on_root))
+}
 
 impl Execution {
     /// The `each` and the item that a scope is in, if more such items than its width can be begun unnoticed.

@@ -1,8 +1,8 @@
 //! Keeps the users of a named pool, and of any pool in a linked item, from holding slots while they wait for one another.
 //!
 //! One whose input from such a pool hasn't ended is *early*. It waits apart from the others, and is let in only to read
-//! what is already flowing, in a slot that nobody else wants and that isn't the last. If inputs have to be made again and
-//! their readers have all the slots, one of those gives way.
+//! what is already flowing, in a slot that nobody else wants and that isn't the last. An `each` wants as many as its width,
+//! also between two items. If inputs have to be made again and their readers have all the slots, one of those gives way.
 
 use super::hand_offs::Site;
 use super::pools::{Pool, PoolLifetime};
@@ -50,10 +50,28 @@ impl Placement {
         found.into_iter().for_each(|id| self.remove_pool(id));
     }
 
-    /// Moves the first early user that has something to read among those that wait for a slot.
+    /// The `each` will start no more items.
+    pub(super) fn drop_claims(&mut self, each: u64) {
+        let claimed = self.pools.iter_mut().filter_map(|(id, pool)| pool.claims.remove(&each).map(|_| id));
+        Vec::from_iter(claimed).into_iter().for_each(|id| self.review_pool(id));
+    }
+
+    fn has_unclaimed_slot(&self, pool: &Pool) -> bool {
+        let claimed = pool.claims.values().fold(0_usize, |all, &width| all.saturating_add(width));
+        let working = || pool.turn_holders().filter(|&it| !self.is_early(it)).count();
+        pool.free_slots() > pool.members.totals().queued.max(claimed.saturating_sub(working()))
+    }
+
+    /// Moves the first early user that has something to read among those that wait for a slot. One whose input may never
+    /// end can't wait for the last item.
     fn admit_flowing(&mut self, id: PoolId) {
-        let is_flowing = |(_, it): &&(_, HandOffId)| self.hand_offs[*it].subgraph.supply == Supply::Flowing;
-        if let Some(entry) = self.pools[id].early.iter().find(is_flowing).cloned() {
+        let pool = &self.pools[id];
+        let has_slot = !pool.early.is_empty() && self.has_unclaimed_slot(pool);
+        let is_due = |(_, it): &&(_, HandOffId)| {
+            let user = &self.hand_offs[*it].subgraph;
+            user.supply == Supply::Flowing && (has_slot || user.has_unending_supply)
+        };
+        if let Some(entry) = pool.early.iter().find(is_due).cloned() {
             self.pools[id].early.remove(&entry);
             self.pools[id].set_waiting(entry.1, &self.hand_offs[entry.1].subgraph, true);
             self.review_pool(id);

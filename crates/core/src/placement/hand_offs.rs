@@ -2,6 +2,7 @@
 
 use super::lanes::Recall;
 use super::moving::Move;
+use super::overtaking::Ticket;
 use super::stragglers::{Kind, Pace};
 use super::understudies::Understudy;
 use super::{Event, HandOffId, Placement, PoolId, Purpose, Remnant};
@@ -38,6 +39,8 @@ pub(crate) struct Subgraph {
     pub leaders: Vec<Path>,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
     pub may_queue: bool,
+    /// Whether any stream comes to it over the link.
+    pub has_input: bool,
     /// Whether two attempts may run at once.
     pub may_race: bool,
     pub kind: Kind,
@@ -95,6 +98,10 @@ pub(super) struct HandOff {
     pub lane: Option<u64>,
     pub is_queued: bool,
     pub recall: Recall,
+    pub ticket: Ticket,
+    pub was_sent_ahead: bool,
+    /// Later items have passed it in a lane, so it waits for a free slot.
+    pub was_overtaken: bool,
     /// It was lost or needed a second turn, so from now on it has a lane to itself until it has finished.
     pub goes_alone: bool,
     pub turn_at: Time,
@@ -143,6 +150,9 @@ impl Placement {
             lane: None,
             is_queued: false,
             recall: Recall::No,
+            ticket: Ticket::default(),
+            was_sent_ahead: false,
+            was_overtaken: false,
             goes_alone: false,
             turn_at: self.now,
             has_lost_input: false,

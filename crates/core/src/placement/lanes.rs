@@ -5,11 +5,14 @@
 //! *queued*, and those that have left their lane and not finished are *returning* their results.
 //!
 //! A lane's items are in rising order, so none waits behind one that waits for it to be joined.
+//!
+//! Nobody knows which lane will be free first, so an item is sent ahead only if that saves it something, and is asked
+//! back if it is [overtaken](super::overtaking). It then has the first slot that falls free.
 
 use super::hand_offs::{Site, Stage};
 use super::members::Member;
 use super::pools::{Pool, PoolLifetime};
-use super::{Event, HandOffId, Home, Placement, PoolId, Remnant};
+use super::{Event, HandOffId, Home, Placement, PoolId, Remnant, Subgraph};
 use crate::wire::{Lane, ToDelegate};
 use crate::{EngineId, MoveReason, Time};
 
@@ -18,6 +21,8 @@ const QUEUED_WORK: Time = Time::from_millis(300);
 const DEPTH_MAX: usize = 16;
 /// With one item queued, the link is idle for two round trips after each turn. With fewer in a turn, that is over a tenth.
 const FAR_ROUND_TRIPS_A_TURN: u32 = 20;
+/// An item that has nothing to receive saves one round trip. With this many in a turn, that isn't worth a wrong lane.
+const NEAR_ROUND_TRIPS_A_TURN: u32 = 50;
 /// A result takes longer to return than an order does to arrive.
 const RETURNING_DEPTHS: usize = 3;
 
@@ -36,6 +41,23 @@ impl Pool {
         let Some(turn) = self.turn_length else { return 1 };
         let least = if self.round_trip.is_some_and(|time| time > turn / FAR_ROUND_TRIPS_A_TURN) { 2 } else { 1 };
         (QUEUED_WORK.div_duration_f64(turn) as usize).clamp(least, DEPTH_MAX)
+    }
+
+    fn lanes_max(&self) -> usize {
+        self.usage.width.min(self.usage.size.saturating_mul(self.usage.slots))
+    }
+
+    /// Whether the item is likely to start sooner if it is sent ahead than if it waits for the first free slot.
+    fn gains_by_queueing(&self, item: &Subgraph) -> bool {
+        match self.turn_length {
+            _ if self.lanes_max() == 1 => true,
+            // Engines that are on their way may well come before the first turn ends.
+            None => item.has_input && (self.wants.is_empty() || self.spare_width() == 0),
+            Some(turn) => {
+                let is_far = self.delay.is_none_or(|delay| delay > turn / NEAR_ROUND_TRIPS_A_TURN);
+                item.has_input || turn < QUEUED_WORK || is_far
+            }
+        }
     }
 
     /// Call it when its slots or its depth may have changed.
@@ -67,9 +89,8 @@ impl Pool {
     /// Whether its `each` should start an item beyond its width, to be queued.
     fn wants_item(&self) -> bool {
         let (usage, lanes) = (&self.usage, self.lanes_in_use());
-        let lanes_max = usage.width.min(usage.size.saturating_mul(usage.slots));
         let unstarted = self.waiting.len() + self.members.totals().queued;
-        usage.keeps_width && !self.is_mixed && lanes + unstarted < lanes_max.saturating_add(lanes * self.depth())
+        usage.keeps_width && !self.is_mixed && lanes + unstarted < self.lanes_max().saturating_add(lanes * self.depth())
     }
 }
 
@@ -124,6 +145,12 @@ impl Placement {
         let is_queued = pool.members.edit_lane((engine, lane), items_of, |lane| lane.push(hand_off)) != Some(hand_off);
         let entry = &mut self.hand_offs[hand_off];
         (entry.lane, entry.is_queued, entry.recall) = (Some(lane), is_queued, Recall::No);
+        entry.ticket = pool.overtaking.issue();
+        match is_queued {
+            true => pool.overtaking.note_queued(entry.ticket, hand_off, self.now),
+            false => pool.overtaking.note_started(entry.ticket),
+        }
+        entry.was_sent_ahead = is_queued;
         self.start_attempt(hand_off, self.children[&engine].peer);
     }
 
@@ -134,6 +161,7 @@ impl Placement {
         if let Some(next) = pool.members.edit_lane((engine, number), items_of, |lane| lane.retain(|&it| it != hand_off))
         {
             pool.recalled.remove(&next);
+            pool.overtaking.note_started(self.hand_offs[next].ticket);
             self.note_turn(next);
         }
         self.review_pool(id);
@@ -151,6 +179,9 @@ impl Placement {
     pub fn on_turn_over(&mut self, id: HandOffId, length: Time, round_trip: Option<Time>) {
         let (&Home::Pool(pool), Some(engine)) = (&self.hand_offs[id].home, self.delegate_of(id)) else { return };
         self.pools[pool].round_trip = self.pools[pool].round_trip.into_iter().chain(round_trip).min();
+        let hand_off = &self.hand_offs[id];
+        let delay = (!hand_off.was_sent_ahead).then(|| (self.now - hand_off.turn_at).saturating_sub(length));
+        self.pools[pool].delay = self.pools[pool].delay.into_iter().chain(delay).min();
         let usual = &mut self.pools[pool].turn_length;
         *usual = Some(usual.map_or(length, |usual| usual / 2 + length / 2));
         self.pools[pool].limit_members();
@@ -196,6 +227,8 @@ impl Placement {
             || !hand_off.subgraph.may_queue
             || !hand_off.failed_on.is_empty()
             || hand_off.awaited.is_some()
+            || hand_off.was_overtaken
+            || !pool.gains_by_queueing(&hand_off.subgraph)
         {
             return None;
         }
@@ -215,7 +248,7 @@ impl Placement {
         open.map(|(engine, number, _)| (engine, number))
     }
 
-    /// Asks for queued items back: all on an engine that is leaving, and one for each slot that has nothing to do.
+    /// Asks for queued items back: all on an engine that is leaving, those that are overtaken, and one for each idle slot.
     pub(super) fn recall_queued(&mut self, id: PoolId) {
         let pool = &self.pools[id];
         let leaving = pool.members.shedding().map(|(_, member)| member).filter(|member| member.leaving);
@@ -226,6 +259,7 @@ impl Placement {
         for hand_off in suspects.flat_map(|(_, member)| member.queued()).collect::<Vec<_>>().into_iter().rev() {
             self.consider_recall(hand_off);
         }
+        self.recall_overtaken(id);
         let pool = &self.pools[id];
         let idle = pool.free_slots().min(pool.spare_width());
         // Those furthest from their turns come first.
@@ -239,6 +273,16 @@ impl Placement {
         Vec::from_iter(queued.filter(may_move).take(count).copied())
             .into_iter()
             .for_each(|it| self.consider_recall(it));
+    }
+
+    fn recall_overtaken(&mut self, id: PoolId) {
+        let lanes = self.pools[id].lanes_in_use();
+        while let Some(overtaken) = self.pools[id].overtaking.next_overtaken(self.now, lanes, |it, ticket| {
+            self.hand_offs.get(it).is_some_and(|it| it.is_queued && it.lane.is_some() && it.ticket == ticket)
+        }) {
+            self.hand_offs[overtaken].was_overtaken = true;
+            self.consider_recall(overtaken);
+        }
     }
 
     fn consider_recall(&mut self, id: HandOffId) {

@@ -15,6 +15,7 @@ mod leasing;
 mod members;
 mod moving;
 mod notice;
+mod overtaking;
 mod pools;
 mod remains;
 mod reserves;

@@ -67,6 +67,8 @@ pub(crate) struct PoolUse {
     pub keeps_width: bool,
     /// If its `each` will start no more items, how many are running.
     pub last_items: Option<u64>,
+    /// If it has a name, and the user is in an `each` that will start more like it: that `each`, and its width.
+    pub claim: Option<(u64, usize)>,
 }
 
 #[derive(Debug)]
@@ -100,6 +102,11 @@ pub(super) struct Pool {
     pub turn_length: Option<Time>,
     /// The least that any of its items has had to its input.
     pub round_trip: Option<Time>,
+    /// The least time that a slot has stood idle for the way to its engine and back.
+    pub delay: Option<Time>,
+    pub overtaking: super::overtaking::Overtaking,
+    /// The slots that each `each` will want for items that it has yet to start.
+    pub claims: BTreeMap<u64, usize>,
     is_due: bool,
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
@@ -164,6 +171,7 @@ impl Placement {
     pub fn pool_for(&mut self, usage: PoolUse) -> PoolId {
         let is_same = |old: &PoolUse| (&old.step, old.lifetime) == (&usage.step, usage.lifetime);
         if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
+            pool.claims.extend(usage.claim);
             pool.is_mixed |= pool.usage.needs != usage.needs;
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             pool.limit_members();
@@ -174,6 +182,9 @@ impl Placement {
             waiting_by_path: BTreeSet::new(),
             recalled: BTreeSet::new(),
             has_racers: false,
+            claims: usage.claim.into_iter().collect(),
+            delay: None,
+            overtaking: Default::default(),
             usage,
             members,
             waiting,
@@ -277,6 +288,7 @@ impl Placement {
 
     /// An `each` that will start no more items says how many are running, since it may have engines to spare.
     pub fn set_last_items(&mut self, each: u64, last_items: Option<u64>) {
+        last_items.inspect(|_| self.drop_claims(each));
         for id in self.pools_of(each) {
             self.pools[id].usage.last_items = last_items;
             self.review_pool(id);
@@ -285,6 +297,7 @@ impl Placement {
 
     /// Lets go of the pools of an `each` that has no items left.
     pub fn release_pools(&mut self, each: u64) {
+        self.drop_claims(each);
         self.pools_of(each).into_iter().for_each(|pool| self.remove_pool(pool));
     }
 

@@ -58,3 +58,31 @@ fn a_search_shares_its_slot_with_the_reader_that_ends_it() {
         assert_eq!(run.acknowledged("data"), 4);
     });
 }
+
+#[test]
+fn readers_take_no_slot_between_two_items_that_they_wait_for() {
+    story(
+        r#"let workers = pool(size: 4)
+        let chunks = range(24) | each(n => exec(["encode-{n}", "prelude=9", "works_ms=1000"]) on workers, width: 4)
+        range(3) | each(n => chunks | exec(["pack-{n}"]) on workers, width: 3) | write("data")"#,
+    )
+    .tell(|run| {
+        run.until(|run| run.successes("encode-19") == 1);
+        assert!((0..3).all(|n| run.starts(&format!("pack-{n}")) == 0));
+        run.until(|run| !run.outcomes().is_empty());
+        assert!(run.now().as_secs() < 7);
+    });
+}
+
+#[test]
+fn a_reader_starts_early_in_a_slot_that_the_items_leave() {
+    story(
+        r#"let workers = pool(size: 3)
+        range(9) | each(n => exec(["encode-{n}", "prelude=9", "works_ms=1000"]) on workers, width: 2)
+            | exec(["pack"]) on workers | write("data")"#,
+    )
+    .tell(|run| {
+        run.until(|run| run.starts("pack") == 1);
+        assert_eq!(run.starts("encode-6"), 0);
+    });
+}

@@ -3,7 +3,8 @@
 use crate::story;
 use offshoot_core::Event;
 use offshoot_sim::{Hazard, Scene, Story};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 /// Item `n` runs the command `work-n` on its number.
 fn pool(items: u32, options: &str, place: &str, width: u32) -> Story {
@@ -173,4 +174,60 @@ fn an_item_that_waits_only_for_its_sinks_result_gives_up_its_place() {
         });
         assert_eq!(run.most_starts(), 1);
     });
+}
+
+/// How an item reaches its pool: by its name or not, and with an input or not.
+const SPELLINGS: [(&str, &str); 4] = [
+    ("", "pool(size: 4)"),
+    ("", "workers"),
+    (r#""x" | bytes() |"#, "pool(size: 4)"),
+    (r#""x" | bytes() |"#, "workers"),
+];
+
+fn timed_items(milliseconds: &[u64], (input, place): (&str, &str), width: u32) -> Story {
+    let name = if place == "workers" { "let workers = pool(size: 4)" } else { "" };
+    story(&format!(
+        r#"{name}
+        items({milliseconds:?}) | enumerate() | each(it =>
+            {input} exec(["work-{{it.index}}", "works_ms={{it.item}}"]) on {place}, width: {width}) | write("data")"#
+    ))
+}
+
+fn started(run: &Scene<'_>, count: usize) -> usize {
+    (0..count).filter(|n| run.starts(&format!("work-{n}")) > 0).count()
+}
+
+#[test]
+fn few_items_pass_one_that_could_run() {
+    let lengths = Vec::from_iter((0..40).map(|n| if n % 13 < 2 { 20_000 } else { 1000 }));
+    for (spelling, width) in SPELLINGS.into_iter().flat_map(|it| [(it, 4), (it, 12)]) {
+        // Only an item with something to receive is sent ahead. It is asked back after a round, and waits for two more.
+        // Others are passed only by those that get their slots at the same moment.
+        let passes_max = if spelling.0.is_empty() { 4 - 1 } else { 3 * 4 };
+        timed_items(&lengths, spelling, width).tell_once(|run| {
+            run.until(|run| {
+                let first_unstarted = (0..40).find(|n| run.starts(&format!("work-{n}")) == 0).unwrap_or(40);
+                assert!(started(run, 40) - first_unstarted <= passes_max, "{first_unstarted} waits: {spelling:?}");
+                run.is_over()
+            });
+        });
+    }
+}
+
+#[test]
+fn no_slot_stays_idle_beside_an_item_that_could_run() {
+    /// Some round trips of the plain network, and an engine's start.
+    const IDLE_MAX: Duration = Duration::from_millis(50);
+    for (seed, (spelling, width)) in SPELLINGS.into_iter().flat_map(|it| [(it, 4), (it, 12)]).enumerate() {
+        let lengths = Vec::from_iter((0..40).map(|n| 100 << ((n * n * 7 + n * seed as u64) % 11 % 7)));
+        timed_items(&lengths, spelling, width).tell_once(|run| {
+            let idle_since = Cell::new(None);
+            run.until(|run| {
+                assert!(idle_since.get().is_none_or(|since| run.now() - since <= IDLE_MAX), "{spelling:?}, {width}");
+                let is_idle = run.processes().len() < 4 && started(run, 40) < 40;
+                idle_since.set(is_idle.then(|| idle_since.get().unwrap_or(run.now())));
+                run.is_over()
+            });
+        });
+    }
 }
