@@ -67,7 +67,7 @@ def cluster(
         for host in hosts:
             scratch = folder / host.address
             scratch.mkdir()
-            own = ["--name", host.address, "--scratch", str(scratch), *host_flags]
+            own = ["--name", host.address, "--listen", host.address, "--scratch", str(scratch), *host_flags]
             command = [*host.enter, binary, "host", url, *token, *own]
             pids.append(start_daemon(stack, trial, command, folder / f"host {host.address}.log", "offshoot: joined"))
         yield Cluster(["--orchestrator", url, *token, "--listen", root.address], pids)
