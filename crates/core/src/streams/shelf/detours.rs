@@ -72,7 +72,7 @@ impl Shelf {
         };
         if self.is_lender(from.id, name) && self.is_asked(holder, name) && ![self.me.id, holder].contains(&to.id) {
             self.detours.taken.insert(holder, (to, self.now + DETOUR_TIME));
-            self.ask(name, Some(to), Asking::MayWait);
+            self.ask(name, Some(to), Asking::IfThere);
         }
     }
 }

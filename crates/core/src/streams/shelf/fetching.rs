@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// An engine in a line that says nothing for this long is passed over. It isn't given up, so a mistake costs little.
 const SILENCE_MAX: Time = Time::from_secs(1);
-/// So is one that only ever says that the chunks are coming. After a detour, or a return to a line, two may wait for each other.
+/// So is one that only ever says that the chunks are coming. One that has returned to a line may wait for its follower.
 const COMING_MAX: Time = Time::from_secs(8);
 const SHUNNING: Time = Time::from_secs(10);
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
@@ -79,6 +79,12 @@ impl Fetches {
     /// How many times as long every wait is, at least. Hundreds of engines could fill a machine by waking to wait on.
     pub fn slowness(&self) -> u32 {
         if self.is_in_long_line { 1 << LONG_LINE_DOUBLINGS } else { 1 }
+    }
+
+    fn note_answer(&mut self, from: EngineId, now: Time) {
+        if let Some(supplier) = self.suppliers.get_mut(&from) {
+            (supplier.heard_at, supplier.served_at, supplier.answer_due) = (now, now, None);
+        }
     }
 
     fn review_soon(&mut self, now: Time) {
@@ -173,7 +179,7 @@ impl Shelf {
             let Some(name) = next else { break };
             if let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch == Fetch::Queued) {
                 let detour = self.detours.round(entry.holder.id, self.now).filter(|_| entry.shared);
-                self.ask(name, detour, if detour.is_none() { Asking::MayRedirect } else { Asking::MayWait });
+                self.ask(name, detour, if detour.is_none() { Asking::MayRedirect } else { Asking::IfThere });
             }
         }
         if !self.fetches.recalled.is_empty() {
@@ -258,6 +264,8 @@ impl Shelf {
 
     pub(super) fn on_redirect(&mut self, from: Peer, name: ChunkName, to: Peer, asking: Asking) {
         if self.is_asked(from.id, name) {
+            // A holder that only ever points to others isn't silent.
+            self.fetches.note_answer(from.id, self.now);
             self.report_long_line(from, name);
             let is_shunned = self.fetches.shunned.get(&to.id).is_some_and(|&until| self.now < until);
             match is_shunned || to.id == self.me.id {
@@ -357,9 +365,7 @@ impl Shelf {
     ) -> Validity {
         require(portions.len() == pieces.len(), "chunks without their data")?;
         self.tell(from, Note::Received(pieces.iter().map(|piece| piece.size() as u64).sum()));
-        if let Some(supplier) = self.fetches.suppliers.get_mut(&from.id) {
-            (supplier.heard_at, supplier.served_at, supplier.answer_due) = (self.now, self.now, None);
-        }
+        self.fetches.note_answer(from.id, self.now);
         portions.into_iter().zip(pieces).try_for_each(|(Portion { name, slice }, piece)| match (piece, slice) {
             (Piece::Data(bytes), None) => self.on_chunk(name, digests.span_of(&bytes), bytes),
             (Piece::Data(bytes), Some(slice)) => self.on_slice(from, name, slice, bytes),

@@ -62,8 +62,8 @@ fn only_the_followers_of_those_that_leave_a_long_line_move() {
 }
 
 /// How long it takes until each reader has its chunks, which it asks for in its own order. With `is_full` it has the memory to
-/// ask for only one at a time.
-fn time_to_fetch(orders: [[u64; 3]; 3], is_full: bool) -> Time {
+/// ask for only one at a time. With `has_detours` the holder misses their first asks, and each is sent round it to the next.
+fn time_to_fetch(orders: [[u64; 3]; 3], is_full: bool, has_detours: bool) -> Time {
     let limits = Limits::new(256 << 20, 1 << 30);
     let memory = if is_full { limits.buffer_bytes } else { 0 };
     let mut shelves = Vec::from_iter((0..=3).map(|id| Shelf::new(peer(id), limits.clone(), Time::MAX / 2, Time::ZERO)));
@@ -88,6 +88,10 @@ fn time_to_fetch(orders: [[u64; 3]; 3], is_full: bool) -> Time {
             shelf.work(&mut outbox, memory, false);
             sent.extend(std::iter::from_fn(|| outbox.poll()).map(|action| (shelf.me, action)));
         }
+        for (reader, order) in (1..).zip(orders).filter(|_| has_detours && now == STEP) {
+            sent.clear();
+            shelves[reader as usize].on_note(peer(0), Note::Detour { name: name(order[0]), to: peer(reader % 3 + 1) });
+        }
         for (from, action) in sent {
             let Action::Send { to, message: Message(body) } = action else { continue };
             let shelf = &mut shelves[to.id as usize];
@@ -106,8 +110,10 @@ fn time_to_fetch(orders: [[u64; 3]; 3], is_full: bool) -> Time {
 #[test]
 fn readers_that_ask_in_any_order_never_wait_in_a_circle() {
     const ORDERS: [[u64; 3]; 6] = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
-    for (number, is_full) in (0..6 * 6 * 6).flat_map(|number| [(number, false), (number, true)]) {
-        let orders = [number / 36, number / 6 % 6, number % 6].map(|at| ORDERS[at]);
-        assert!(time_to_fetch(orders, is_full) < 10 * OVERTAKING_PATIENCE, "{orders:?}, {is_full}");
+    for orders in (0..6 * 6 * 6).map(|number| [number / 36, number / 6 % 6, number % 6].map(|at| ORDERS[at])) {
+        for (is_full, has_detours) in [(false, false), (true, false), (true, true)] {
+            let time = time_to_fetch(orders, is_full, has_detours);
+            assert!(time < 10 * OVERTAKING_PATIENCE, "{time:?} for {orders:?}, {is_full}, {has_detours}");
+        }
     }
 }
