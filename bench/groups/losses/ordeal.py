@@ -5,6 +5,7 @@ import os
 import random
 import re
 import signal
+import sys
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -158,4 +159,7 @@ def undergo(trial: Trial, shape: str, fault: str, seed: int) -> Outcome:
         elif not fault:
             first.kill_root()
             first.finish()
+        else:
+            endings = [event["message"] for event in ordeal.run.events("run_finished")]
+            print(f"{fault}-{shape}, seed {seed}: {endings[-1] if endings else 'unfinished'}", file=sys.stderr)
         return Outcome(seconds, has_succeeded, *costs)

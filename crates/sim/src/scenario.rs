@@ -1,7 +1,7 @@
 //! Everything that a seed decides before a run starts.
 
 use crate::ambush::{self, Ambush};
-use crate::check::{Check, Failure};
+use crate::check::{Check, Failure, WaitsFor};
 use crate::dice::Dice;
 use crate::generate::{Generated, Recipe, generate};
 use crate::{Tracer, storage};
@@ -176,6 +176,7 @@ pub struct Scenario {
     pub unfreezable_percent: u64,
     /// The longest that a command works beyond what its script says.
     pub extra_work_max: Duration,
+    pub waits_for: Option<WaitsFor>,
 }
 
 impl Scenario {
@@ -233,6 +234,7 @@ impl Scenario {
             tapes,
             unfreezable_percent: dice.one_of([0, 0, 0, 30]),
             extra_work_max,
+            waits_for: None,
             seed,
             program,
             arguments,

@@ -3,6 +3,7 @@
 //! The program is `main(dir: String, out: String)`, and its commands are simulated: see [`crate::script`] for what
 //! their arguments mean. `OFFSHOOT_TRACE=SEED` prints all that happens with that seed.
 
+use crate::check::WaitsFor;
 use crate::generate::Generated;
 use crate::scenario::{Hazard, Options, Scenario, Timing, Weather};
 use crate::world::{Scene, World};
@@ -35,17 +36,23 @@ pub struct Conditions<'a> {
 pub struct Story {
     options: Options,
     adjust: Box<dyn Fn(Conditions<'_>)>,
+    waits_for: Option<WaitsFor>,
 }
 
 impl Story {
     pub fn new(program: &str) -> Self {
         let options = Options { program: Some(Generated::written(program)), ..Options::default() };
-        Self { options, adjust: Box::new(|_| {}) }
+        Self { options, adjust: Box::new(|_| {}), waits_for: None }
     }
 
     /// Its commands may outlast their engines, as dormant attempts.
     pub fn with_dormancy(self) -> Self {
         Self { options: Options { dormancy: true, ..self.options }, ..self }
+    }
+
+    /// Says which commands wait for which, so that no start passes which a kill hasn't called for.
+    pub fn with_waits(self, waits_for: WaitsFor) -> Self {
+        Self { waits_for: Some(waits_for), ..self }
     }
 
     pub fn with(self, adjust: impl Fn(Conditions<'_>) + 'static) -> Self {
@@ -120,6 +127,7 @@ impl Story {
     fn prepare(&self, seed: u64, is_plain: bool, run: impl FnOnce(&Scenario, Weather, Tracer<'_>)) {
         let _named_on_panic = Telling(seed);
         let mut scenario = Scenario::new(seed, &self.options, None).unwrap_or_else(|failure| panic!("{failure}"));
+        scenario.waits_for = self.waits_for;
         let Scenario { settings, timing, tapes, unfreezable_percent, .. } = &mut scenario;
         if is_plain {
             make_plain(settings, timing);

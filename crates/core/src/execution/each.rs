@@ -6,15 +6,20 @@
 
 mod gathering;
 mod joining;
+mod keeping;
 mod lead;
-mod lingering;
+mod lineage;
 mod linking;
 mod opening;
 mod parking;
+mod remaking;
 mod settling;
 mod splitting;
 mod stopping;
 mod stowage;
+mod transcript;
+
+pub(super) use keeping::{Ended, Keeper};
 
 use super::provenance::as_state;
 use super::{FrameId, NodeId, State};
@@ -22,11 +27,12 @@ use crate::checkpoints::{Checkpoint, Cut, End, Pos, Stamp, Uncaught, Update};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::plan::{Contents, PlanId, bodies};
-use crate::streams::{ReaderId, StreamId};
+use crate::streams::{ReaderId, StreamId, Whereabouts};
 use crate::{Outcome, Status};
 use bytes::Bytes;
 use offshoot_fleet::Counted;
 use offshoot_graph::{Failure, Provenance, Value};
+use remaking::Remaker;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
@@ -41,8 +47,7 @@ pub(crate) struct Each {
     head: u64,
     /// Those from the head on, unless they are linked.
     items: Counted<VecDeque<Item>, 2>,
-    /// The items just before the head.
-    lingering: Counted<VecDeque<lingering::Joined>, 2>,
+    lineage: lineage::Lineage,
     /// The items before this one are known to be acknowledged.
     acknowledged: u64,
     /// If its outputs have ended, how long it waits for those.
@@ -112,12 +117,9 @@ impl Each {
 
     /// Those that it holds, joined or not, from the last that begins before this rank of their stream.
     fn items_from(&self, rank: u64) -> impl Iterator<Item = &Item> + Clone {
-        let is_before = |item: &Item| item.start.rank() < rank;
-        let (joined, others) = match self.items.partition_point(is_before) {
-            0 => (self.lingering.partition_point(|joined| is_before(&joined.item)).saturating_sub(1), 0),
-            before => (self.lingering.len(), before - 1),
-        };
-        self.lingering.range(joined..).map(|joined| &joined.item).chain(self.items.range(others..))
+        let before = self.items.partition_point(|item| item.start.rank() < rank);
+        let joined = (before == 0).then(|| self.lineage.items_from(rank));
+        joined.into_iter().flatten().chain(self.items.range(before.saturating_sub(1)..))
     }
 
     /// Whether a joined item met a failure. Checkpoints don't record that, so there are none from then on.
@@ -135,7 +137,7 @@ fn head_of(checkpoint: &Checkpoint) -> u64 {
 struct Item {
     /// Where it begins in the stream of items, unless it is linked.
     start: Pos,
-    /// Only a linked item may have none.
+    /// A linked item may have none. So has a resting one, which has a `seed` and no `joins`.
     frame: Option<FrameId>,
     /// Its file, or the results of the items that it names.
     body: Option<StreamId>,
@@ -143,6 +145,19 @@ struct Item {
     parcel: Option<(u64, u64)>,
     joins: Vec<Join>,
     done: Option<Checkpoint>,
+    /// One for each output, if it could be lost with another engine. It then also keeps the start of its file.
+    transcripts: Vec<transcript::Transcript>,
+    header: Option<Bytes>,
+    seed: Option<Box<lineage::Seed>>,
+    /// What reads its file again from the stream of items.
+    refill: Option<ReaderId>,
+}
+
+impl Item {
+    fn new(start: Pos, joins: Vec<Join>) -> Self {
+        let (frame, body, parcel, done, transcripts, header, seed, refill) = Default::default();
+        Self { start, frame, body, parcel, joins, done, transcripts, header, seed, refill }
+    }
 }
 
 struct Join {
@@ -175,9 +190,15 @@ impl Execution {
     pub(super) fn begin_each(&mut self, id: NodeId, body: PlanId, width: u64, args: Vec<Value>) {
         self.seek_inputs(id);
         // The node's own reader of an outer connection only witnesses what its items saw.
+        self.nodes[id].inputs()[1..].iter().for_each(|&witness| self.streams.idle(witness));
+        self.nodes[id].state = State::Each(Box::new(self.new_each(id, body, width, args)));
+        self.run_each(id);
+    }
+
+    /// At the node's last checkpoint.
+    fn new_each(&mut self, id: NodeId, body: PlanId, width: u64, args: Vec<Value>) -> Each {
         let keepers = (1..self.nodes[id].inputs().len()).map(|at| {
             let witness = self.nodes[id].inputs()[at];
-            self.streams.idle(witness);
             let keeper = self.streams.add_reader(self.streams.stream_of(witness));
             self.streams.seek(keeper, Pos::START);
             self.streams.set_shared(self.streams.stream_of(keeper));
@@ -186,15 +207,15 @@ impl Execution {
         let keepers = keepers.collect();
         let stamp = self.new_stamp(id);
         let links = self.nodes[id].step().node.output_for_items().map(|_| self.new_links());
-        let node = &mut self.nodes[id];
+        let node = &self.nodes[id];
         let (head, joined) = node.checkpoints.last().and_then(|last| last.joined_items()).unwrap_or_default();
-        node.state = State::Each(Box::new(Each {
+        Each {
             body,
             width,
             args,
             head,
             items: Counted::default(),
-            lingering: Counted::default(),
+            lineage: Default::default(),
             acknowledged: 0,
             ended_until: None,
             running: 0,
@@ -222,15 +243,14 @@ impl Execution {
             firm: 0,
             failed_item: None,
             links,
-        }));
-        self.run_each(id);
+        }
     }
 
     pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
-        self.lingering_eaches.remove(&id);
+        self.keeping_eaches.remove(&id);
         each.links.into_iter().for_each(|links| self.drop_links(id, *links));
         // The last first, or a queued item would get the turn of the one before it.
-        let items = each.lingering.0.into_iter().map(|joined| joined.item).chain(each.items.0);
+        let items = each.lineage.into_items().chain(each.items.0);
         items.rev().for_each(|item| self.drop_item(id, item));
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
         self.end_freeze(id);
@@ -243,6 +263,7 @@ impl Execution {
             self.remove_reader(join.reader);
             self.remove_stream(stream);
         }
+        item.refill.into_iter().for_each(|reader| self.remove_reader(reader));
         item.body.into_iter().for_each(|body| self.remove_stream(body));
     }
 
@@ -275,11 +296,11 @@ impl Execution {
             return self.finish_each(id);
         }
         self.unpark_items(id);
-        let most = if self.each(id).stopping { 0 } else { usize::MAX };
-        self.drop_lingering(id, most);
+        Keeper::of(self, id).review(false);
         if !self.stop_if_unwanted(id) || !self.join_items(id) {
             return;
         }
+        Remaker::of(self, id).remake_items();
         self.split_items(id);
         let each = self.each(id);
         if each.exhausted && each.head == each.end() {
@@ -290,11 +311,12 @@ impl Execution {
     }
 
     fn finish_each(&mut self, id: NodeId) {
-        if self.stays_for_last_items(id) {
+        if Keeper::of(self, id).stays_for_last_items() {
             return;
         }
         let read = self.streams.pos(self.items_reader(id)).end;
         (0..self.nodes[id].outs.len()).for_each(|port| self.join_end(id, port, read));
+        let ended = Keeper::of(self, id).take_for_end();
         let each = self.each(id);
         let (stopped, ends, sinks) = (each.stopping, std::mem::take(&mut each.ends), std::mem::take(&mut each.sinks));
         self.nodes[id].uncaught = std::mem::take(&mut each.uncaught);
@@ -302,14 +324,16 @@ impl Execution {
         let end = |port: usize| if stopped && port < results { End::Short } else { ends[port] };
         let state = as_state(self.each(id).joined);
         self.finish_ports(id, end, state, sinks);
+        ended.into_iter().for_each(|ended| Keeper::of(self, id).keep_after_end(ended));
     }
 
     pub(super) fn set_item_done(&mut self, id: NodeId, number: u64, done: Option<Checkpoint>) {
         if number < self.each(id).head {
-            self.rejoin(id, number);
+            Keeper::of(self, id).rejoin(number);
         }
         if done.is_none() {
             self.renew_stamp(id);
+            self.each(id).lineage.note_remade(number);
         }
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let (runs, item) = (done.is_none(), self.item(id, number));
@@ -322,9 +346,10 @@ impl Execution {
         }
         let each = self.each(id);
         // What a finished item read needn't be kept any longer.
-        let body = body.filter(|_| !runs_once && each.rereads == 0);
+        let body = body.filter(|_| !runs && !runs_once && each.rereads == 0);
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
-        if let Some(body) = body.filter(|_| each.item(number).is_some_and(|it| !self.is_item_at_risk(it))) {
+        let is_safe = |item: &Item| !item.has_output(Whereabouts::Elsewhere, &self.streams);
+        if let Some(body) = body.filter(|_| each.item(number).is_some_and(is_safe)) {
             self.streams.set_retained(body, false);
         }
         self.move_front(id, number);
@@ -417,7 +442,8 @@ impl Execution {
     /// If no more items will start, how many are running.
     pub(super) fn last_items(&self, id: NodeId) -> Option<u64> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        (each.exhausted && each.links.as_ref().is_none_or(|links| links.unstarted == 0)).then_some(each.running)
+        (each.exhausted && each.links.as_ref().is_none_or(|links| links.unstarted == 0))
+            .then(|| each.running + each.lineage.lost_count())
     }
 
     /// Where the head item begins in the stream of items.
@@ -462,8 +488,8 @@ impl Execution {
     /// again.
     pub(super) fn forget_items(&self, id: NodeId) -> Option<Update> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        let first_kept = each.first_kept();
-        let below = if each.has_failed() { each.checkpointed.min(first_kept) } else { first_kept };
+        let first_live = each.first_live();
+        let below = if each.has_failed() { each.checkpointed.min(first_live) } else { first_live };
         (below > 0 && !self.remembers_items(id)).then(|| Update::ForgetItems { each: self.body_path(id), below })
     }
 
@@ -498,7 +524,7 @@ impl Execution {
     /// An item needs its body again, which the spool no longer holds.
     pub(super) fn reread_item(&mut self, id: NodeId, number: u64) {
         if number < self.each(id).head {
-            self.rejoin(id, number);
+            Keeper::of(self, id).rejoin(number);
         }
         // Starting items again may cut a `once` command short. If the quota is to blame, it is better to say so.
         let hopeless = self.nodes[id].step().contents.has(Contents::ONCE) && self.streams.is_at_quota();

@@ -171,8 +171,8 @@ pub(crate) struct Execution {
     freezes: BTreeMap<NodeId, freezing::Freeze>,
     /// Frames in which a command has finished, and when to see whether it is worth settling.
     copies_due: VecDeque<(Time, FrameId)>,
-    /// The `each` nodes that keep items whose output has yet to be fetched, and when to wake those that only wait for that.
-    lingering_eaches: BTreeSet<NodeId>,
+    /// The `each` nodes that keep joined items, and when to wake those that only wait for them.
+    keeping_eaches: BTreeSet<NodeId>,
     alarms: VecDeque<(Time, NodeId)>,
     /// Gates whose sinks have staged everything, and when to say what holds them up.
     held_gates: VecDeque<(Time, NodeId)>,
@@ -247,7 +247,7 @@ impl Execution {
             commits: BTreeMap::new(),
             freezes: BTreeMap::new(),
             copies_due: VecDeque::new(),
-            lingering_eaches: BTreeSet::new(),
+            keeping_eaches: BTreeSet::new(),
             alarms: VecDeque::new(),
             held_gates: VecDeque::new(),
             feeding: feeding::Feeding::default(),
@@ -312,7 +312,7 @@ impl Execution {
             let work = [self.guests.len(), self.lanes.len(), self.commands.nodes().len(), self.commits.len()];
             assert_eq!((maps, work, self.budget.frames.bytes() + self.budget.tables.bytes()), ([0; 4], [0; 4], 0));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
-            assert!(self.lingering_eaches.is_empty() && self.freezes.is_empty());
+            assert!(self.keeping_eaches.is_empty() && self.freezes.is_empty());
             self.streams.assert_no_leftovers();
         }
     }

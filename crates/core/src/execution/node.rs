@@ -3,7 +3,7 @@
 use super::agenda::Task;
 use super::builtin::BuiltinRun;
 use super::command::CommandRun;
-use super::each::Each;
+use super::each::{Each, Ended, Keeper};
 use super::evaluator::Evaluator;
 use super::frame::frame_bytes;
 use super::scope::Scope;
@@ -51,6 +51,8 @@ pub(super) struct Node {
     /// For the arguments that it has worked out from those, and an `each`'s sinks that wait to be acknowledged.
     pub charge: Charge,
     pub state: State,
+    /// If it is a finished `each` that can still go back to some of its items.
+    pub ended_each: Option<Box<Ended>>,
     /// In order. It starts from the last.
     pub checkpoints: Vec<Arc<Checkpoint>>,
     /// The progress up to which the engine's store has the same checkpoints.
@@ -140,6 +142,7 @@ impl Execution {
             blocks_ended: 0,
             charge: self.budget.held.charge(0),
             state: State::Waiting,
+            ended_each: None,
             flushed: checkpoints.last().map_or(0, |checkpoint| checkpoint.progress()),
             is_stored: !checkpoints.is_empty(),
             checkpoints,
@@ -195,7 +198,8 @@ impl Execution {
             State::Scope(scope) => self.halt_scope(id, *scope),
             State::Each(each) => self.halt_each(id, *each),
             State::Builtin(run) => self.halt_builtin(&run),
-            State::Waiting | State::Holding(_) | State::Finished { .. } => {}
+            State::Finished { .. } => Keeper::of(self, id).forget_end(),
+            State::Waiting | State::Holding(_) => {}
         }
     }
 
@@ -514,7 +518,7 @@ impl Execution {
             self.consider_copies_later(frame);
         }
         if step_ran_commands {
-            self.wake_lingering();
+            Keeper::review_all(self);
         }
         if self.frames[self.frames[frame].top].plan.has_gates {
             self.park_if_idle(id);

@@ -1,5 +1,6 @@
 //! Puts a node at a checkpoint: one that it was started with, or an earlier one of its own.
 
+use super::each::Keeper;
 use super::{Event, NodeId, State};
 use crate::checkpoints::{self, Checkpoint, Pos};
 use crate::execution::Execution;
@@ -185,7 +186,10 @@ impl Execution {
 
     /// A reader needs one of the node's outputs again from `offset`.
     pub(super) fn rewind_node(&mut self, id: NodeId, out: StreamId, offset: u64) {
-        if !self.rejoin_from(id, out, offset) && !self.replay_inline(id) && !self.freezes_first(id, out, offset) {
+        if !Keeper::of(self, id).rejoin_from(out, offset)
+            && !self.replay_inline(id)
+            && !self.freezes_first(id, out, offset)
+        {
             self.go_back_for_reader(id, out, offset);
         }
     }

@@ -1,6 +1,7 @@
 //! Gives each task, and each event of the parts below, to the code that handles it.
 
 use super::agenda::{Deferred, Task};
+use super::each::Keeper;
 use super::{Consumer, Event, Execution, Producer};
 use crate::streams::{self, Backlog, StreamId};
 use crate::wire::{FromRoot, ToRoot};
@@ -132,7 +133,8 @@ impl Execution {
         match event {
             Due(stream) => self.agenda.push(Task::Stream(stream)),
             Unannounced(stream) => self.agenda.defer(Deferred::Announce(stream)),
-            Fetched => self.wake_lingering(),
+            Fetched => Keeper::review_all(self),
+            Missed => Keeper::follow_losses(self),
             Stranded(reader) => {
                 if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
                     self.give_up_copy(node);

@@ -292,9 +292,16 @@ impl Buffer {
 
     /// Whether it has everything from the start up to `end`, in memory or on disk.
     pub fn is_unbroken(&self, end: u64) -> bool {
+        self.first_gap(end).is_none()
+    }
+
+    pub fn first_gap(&self, end: u64) -> Option<u64> {
         let pages = self.pages.iter().map(|page| (page.start.offset, page.end.offset));
         let mut spans = pages.chain(self.cells.iter().map(|cell| (cell.start.offset, cell.end.offset)));
-        spans.try_fold(0, |reached, (start, end)| (start == reached).then_some(end)) == Some(end)
+        match spans.try_fold(0, |reached, (start, end)| if start == reached { Ok(end) } else { Err(reached) }) {
+            Ok(reached) if reached == end => None,
+            Ok(reached) | Err(reached) => Some(reached),
+        }
     }
 
     /// Drops what lies wholly before `offset`, and adds its pages to `dropped`.

@@ -29,6 +29,7 @@ mod spool;
 mod stalls;
 mod stowing;
 mod stream;
+mod traces;
 mod validation;
 mod windows;
 mod withholding;
@@ -36,8 +37,10 @@ mod withholding;
 pub(crate) use buffer::Part;
 pub(crate) use reading::Next;
 pub(crate) use references::Reading;
+pub(crate) use shelf::Reference;
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
+pub(crate) use traces::{Trace, Whereabouts};
 
 use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span, Stamp};
 use crate::outbox::Outbox;
@@ -96,6 +99,8 @@ pub(crate) enum Event {
     RemadeTooOften(StreamId, u32),
     /// Some chunks that were only on other engines have been read, or copied here.
     Fetched,
+    /// Some that one reader had yet to read are lost. [`Streams::take_missed`] says which.
+    Missed,
     Refused(Peer, &'static str),
 }
 
@@ -132,6 +137,7 @@ pub(crate) struct Streams {
     usage: Usage,
     spool: Spool,
     shelf: Shelf,
+    missed: Vec<crate::wire::ChunkName>,
     opened_parcel: Option<parcels::Opened>,
     /// What the shelf adds to `usage`, and had in the spool when that was worked out.
     shelf_usage: Usage,
@@ -148,6 +154,7 @@ impl Streams {
         Self {
             // Longer than a lease, so that data stays where it is while a reader's engine is given up.
             shelf: Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now),
+            missed: Vec::new(),
             opened_parcel: None,
             shelf_usage: Usage::default(),
             shelf_spooled: 0,

@@ -219,14 +219,21 @@ impl Streams {
     /// It must come after every call that may void a chunk, before any stream is read.
     pub(super) fn follow_shelf(&mut self) {
         let (mut has_voided, mut has_overflowed, mut has_taken) = (false, false, false);
+        let missed_before = self.missed.len();
         for news in self.shelf.take_news() {
             match news {
                 News::Arrived(stream) => self.touch(stream),
                 News::Voided => has_voided = true,
+                News::Missed(name) => self.missed.push(name),
                 News::Overflowed => has_overflowed = true,
                 News::Taken => has_taken = true,
             }
         }
+        // There would be no more room for them the next time.
+        if has_overflowed {
+            self.missed.truncate(missed_before);
+        }
+        self.events.extend((self.missed.len() > missed_before).then_some(Event::Missed));
         if has_voided {
             let lending = self.streams.iter().filter(|(_, stream)| stream.buffer.has_references()).map(|(id, _)| id);
             lending.collect::<Vec<_>>().into_iter().for_each(|id| self.drop_void(id, has_overflowed));

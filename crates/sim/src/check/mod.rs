@@ -10,11 +10,13 @@
 
 mod events;
 mod leases;
+mod losses;
 mod mangled;
 mod thrift;
 
 pub use events::events;
 pub use leases::{Leases, Vouch};
+pub use losses::{Losses, WaitsFor};
 pub use mangled::Lie;
 pub use thrift::Effort;
 

@@ -144,6 +144,10 @@ impl World<'_> {
         self.check_order(engine, script)?;
         self.check_clean_up(engine, script)?;
         self.check_alone(engine, script)?;
+        if let Some(losses) = &mut self.losses {
+            let engines = std::iter::successors(Some(engine), |&below| self.leases.parent_of(below));
+            losses.check_start(&script.name, engines.collect())?;
+        }
         self.era.endings += u64::from(script.name.starts_with(CLEAN_UP) && !self.is_orphan(engine));
         let attempts = self.history.entry(script.name.clone()).or_default();
         let attempt = attempts.len();

@@ -51,6 +51,9 @@ impl World<'_> {
     pub(super) fn note_strike(&mut self, hazard: Hazard, victim: EngineId) {
         self.trace(format_args!("!! {hazard:?} #{victim}"));
         self.count(&format!("struck by {hazard:?}"));
+        if let (Some(losses), Hazard::Kill | Hazard::Wave | Hazard::Vanish) = (&mut self.losses, hazard) {
+            losses.note_kill(victim);
+        }
         self.record.destruction |= hazard.destroys();
         self.effort.disturbed |= hazard != Hazard::Status;
         self.progress();

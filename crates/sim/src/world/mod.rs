@@ -16,7 +16,7 @@ mod scene;
 mod spool;
 mod stalls;
 
-use crate::check::{Effort, Failure, Leases, Record};
+use crate::check::{Effort, Failure, Leases, Losses, Record};
 use crate::dice::Dice;
 use crate::oracle::History;
 use crate::scenario::{Hazard, Plant, Scenario, Weather};
@@ -95,6 +95,8 @@ pub struct World<'a> {
 
     record: Record,
     effort: Effort,
+    /// If it is known which commands wait for which.
+    losses: Option<Losses>,
     history: History,
     /// The names of the `once` commands among those, which each run starts afresh.
     once: BTreeSet<String>,
@@ -111,6 +113,7 @@ impl<'a> World<'a> {
             scenario,
             record: Record::default(),
             effort: Effort::default(),
+            losses: scenario.waits_for.map(Losses::new),
             weather,
             tracer,
             tally,

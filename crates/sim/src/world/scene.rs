@@ -281,6 +281,21 @@ impl<'a> Scene<'a> {
         self.strike(if engine == self.root() { Hazard::RootCrash } else { Hazard::Kill }, engine);
     }
 
+    /// Until the run has ended, which must be within `end_ms`, kills an engine in each period. While it has fewer than
+    /// `machines`, some kills miss.
+    #[track_caller]
+    pub fn kill_one_in_every(&mut self, machines: usize, period_ms: u64, end_ms: u64) {
+        let first_ms = self.world.dice.range(period_ms / 2..=period_ms);
+        self.wait_ms(first_ms);
+        while self.outcomes().is_empty() {
+            assert!(self.now() < Time::from_millis(end_ms), "the run is unfinished");
+            let engines = self.engines();
+            let victim = engines.get(self.world.dice.range(0..=machines.max(engines.len()) as u64 - 1) as usize);
+            victim.into_iter().for_each(|&victim| self.kill(victim));
+            self.wait_ms(period_ms);
+        }
+    }
+
     #[track_caller]
     pub fn strike(&mut self, hazard: Hazard, engine: EngineId) {
         assert!(self.world.machines.contains_key(&engine), "#{engine} isn't alive");

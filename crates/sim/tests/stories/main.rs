@@ -18,6 +18,7 @@ mod hidden_readers;
 mod jammed_pools;
 mod linking;
 mod links;
+mod losses;
 mod lost_pages;
 mod moving;
 mod named_pools;

@@ -1,7 +1,8 @@
 //! Copies the head item's outputs to the node's own, and moves on to the next item.
 
-use super::lingering::Joined;
-use super::{Item, Join};
+use super::lineage::Record;
+use super::remaking::Remaker;
+use super::{Item, Join, Keeper};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::Execution;
 use crate::execution::{NodeId, Parent, State, provenance};
@@ -40,7 +41,9 @@ impl Execution {
         while self.each(id).head < self.each(id).end().min(end_of_batch) && self.may_join_head(id) {
             let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
             let each = self.each(id);
-            if !joined || (each.items.len() == 1 && each.filling.is_some()) || self.head_item(id).done.is_none() {
+            let is_filling = (each.items.len() == 1 && each.filling.is_some())
+                || each.items.front().is_some_and(|it| it.refill.is_some());
+            if !joined || is_filling || self.head_item(id).done.is_none() {
                 break;
             }
             if !self.is_head_vouched_for(id) {
@@ -89,7 +92,13 @@ impl Execution {
 
     /// Says whether all of this output of the head item has been joined.
     fn join_output(&mut self, id: NodeId, port: usize) -> bool {
-        let (reader, out) = (self.head_join(id, port).reader, self.nodes[id].outs[port]);
+        let (is_result, each) = (port < self.results(id).len(), self.each(id));
+        let dropping = each.ends[port].is_failure() || (each.stopping && is_result);
+        let head = each.head;
+        let Some(&Join { reader, .. }) = self.item(id, head).joins.get(port) else {
+            return dropping || Remaker::of(self, id).replay(port);
+        };
+        let out = self.nodes[id].outs[port];
         if let Some(offset) = self.streams.rollback(reader) {
             self.roll_back_join(id, port, offset);
             // Its readers may want it again, so they have their say before more is passed over.
@@ -98,7 +107,6 @@ impl Execution {
                 return false;
             }
         }
-        let is_result = port < self.results(id).len();
         if self.each(id).stopping {
             self.head_join(id, port).has_gap |= is_result;
         } else if self.head_join(id, port).has_gap {
@@ -108,8 +116,9 @@ impl Execution {
             self.streams.stop(reader);
             return self.streams.finish_reading(reader);
         }
-        let each = self.each(id);
-        let dropping = each.ends[port].is_failure() || (each.stopping && is_result);
+        if !dropping && !Remaker::of(self, id).replay(port) {
+            return false;
+        }
         loop {
             let (from, room) = (self.streams.pos(reader), if dropping { u64::MAX } else { self.streams.room(out) });
             let next = self.streams.look(reader, room, if is_result { Reading::References } else { Reading::Bytes });
@@ -120,15 +129,16 @@ impl Execution {
                 Next::Wait => return false,
                 Next::End => return true,
                 Next::Barrier => {
-                    let joined = self.streams.head(out);
-                    let barriers = &mut self.head_join(id, port).barriers;
-                    barriers.drain(..barriers.len().saturating_sub(INNER_BARRIERS_MAX));
-                    barriers.push((from, joined));
                     if self.streams.is_firm_awaited(out) {
                         self.streams.await_firm(self.streams.stream_of(reader));
                     }
-                    let is_firm = self.streams.is_firm(reader) && self.is_item_firm(id, self.head_item(id));
-                    self.streams.checkpoint_barrier(out, is_firm);
+                    let is_firm = self.streams.is_firm(reader);
+                    self.item(id, head)
+                        .transcripts
+                        .get_mut(port)
+                        .into_iter()
+                        .for_each(|it| it.add_barrier(from, is_firm));
+                    self.join_barrier(id, port, from, is_firm);
                 }
                 Next::Pieces(pieces) => {
                     self.streams.advance(reader, pieces[pieces.len() - 1].1);
@@ -138,16 +148,35 @@ impl Execution {
                     if self.streams.is_download(self.streams.stream_of(reader)) {
                         self.streams.note_download(out);
                     }
-                    self.streams.mark(out, self.stamp_of_head(id));
-                    self.streams.set_provenance(out, self.each_provenance(id, self.streams.pos(reader).waited_for()));
+                    let stamp = self.own_stamp_of_head(id);
+                    Keeper::of(self, id).transcribe(port, &pieces, stamp);
+                    self.mark_join(id, port, self.streams.pos(reader), stamp);
                     self.streams.forward(out, from, pieces.into_iter().filter(|_| !dropping));
                 }
             }
         }
     }
 
-    /// For what the head item gives. If that rests on the item alone, a replay has the same.
-    fn stamp_of_head(&self, id: NodeId) -> Stamp {
+    /// Passes on a barrier that is at `inside` in the head item's output.
+    pub(super) fn join_barrier(&mut self, id: NodeId, port: usize, inside: Pos, is_firm: bool) {
+        let (out, head) = (self.nodes[id].outs[port], self.each(id).head);
+        let joined = self.streams.head(out);
+        if let Some(Join { barriers, .. }) = self.item(id, head).joins.get_mut(port) {
+            barriers.drain(..barriers.len().saturating_sub(INNER_BARRIERS_MAX));
+            barriers.push((inside, joined));
+        }
+        self.streams.checkpoint_barrier(out, is_firm && self.is_item_firm(id, self.head_item(id)));
+    }
+
+    /// Says what the head item's output rests on, which is about to be joined up to `end`.
+    pub(super) fn mark_join(&mut self, id: NodeId, port: usize, end: Pos, own: Option<Stamp>) {
+        let (out, stamp) = (self.nodes[id].outs[port], own.unwrap_or(self.each(id).stamp));
+        self.streams.mark(out, stamp);
+        self.streams.set_provenance(out, self.each_provenance(id, end.waited_for()));
+    }
+
+    /// If what the head item gives rests on the item alone, a replay has the same stamp.
+    fn own_stamp_of_head(&self, id: NodeId) -> Option<Stamp> {
         let node = &self.nodes[id];
         let State::Each(each) = &node.state else { unreachable!("it is a running each") };
         let varies = |&outer: &ReaderId| self.streams.is_nondeterministic(self.streams.stream_of(outer));
@@ -155,17 +184,19 @@ impl Execution {
             && each.links.is_none()
             && !node.inputs()[1..].iter().any(varies)
             && each.items[0].body.is_none_or(|body| self.streams.marks(body).is_uniform());
-        self.head_item(id).frame.filter(|_| is_plain).map_or(each.stamp, |frame| self.frame_stamp(frame))
+        self.head_item(id).frame.filter(|_| is_plain).map(|frame| self.frame_stamp(frame))
     }
 
     /// The head item took back some of what was joined.
-    fn roll_back_join(&mut self, id: NodeId, port: usize, offset: u64) {
+    pub(super) fn roll_back_join(&mut self, id: NodeId, port: usize, offset: u64) {
         let item_start = (Pos::START, self.each(id).head_outs[port]);
         let join = self.head_join(id, port);
         join.has_gap = false;
         join.barriers.retain(|(inside, _)| inside.offset <= offset);
         let (reader, (inside, joined)) = (join.reader, join.barriers.last().copied().unwrap_or(item_start));
         self.streams.seek(reader, inside);
+        let head = self.each(id).head;
+        self.item(id, head).transcripts.get_mut(port).into_iter().for_each(|it| it.truncate(inside.offset));
         self.renew_stamp(id);
         if port == self.results(id).len() {
             self.each(id).head_failure = None;
@@ -175,7 +206,11 @@ impl Execution {
 
     /// Whether no retry upstream can take the item back. The stream of items may show that well ahead of its reader.
     fn is_item_firm(&self, id: NodeId, item: &Item) -> bool {
-        let Some(&Parent::Item { read, .. }) = item.frame.map(|frame| &self.frames[frame].parent) else { return true };
+        let read = match (item.frame.map(|frame| &self.frames[frame].parent), &item.seed) {
+            (Some(&Parent::Item { read, .. }), _) => read,
+            (_, Some(seed)) => seed.read,
+            _ => return true,
+        };
         let items = self.streams.stream_of(self.items_reader(id));
         !self.is_item_revocable(id, read)
             || self.streams.head(items).ended()
@@ -220,7 +255,7 @@ impl Execution {
         } else {
             let item = each.items.pop_front().expect("there is a head");
             self.review_lead(id, &item);
-            self.keep_or_drop(id, Joined { item, starts, before });
+            Keeper::of(self, id).keep(Record { item, starts, before });
             self.nodes[id].charge.add(waiting_bytes);
         }
         self.each(id).sinks.extend(checkpoint.inner);

@@ -57,7 +57,7 @@ impl Execution {
 
     fn opened(&self, joins: Vec<Join>, done: Option<Checkpoint>, [watcher, keeper]: [ReaderId; 2]) -> Open {
         let charge = self.budget.results.charge(ITEM_BYTES + joins.len() as u64 * OUTPUT_BYTES);
-        let item = Item { start: Pos::START, frame: None, body: None, parcel: None, joins, done };
+        let item = Item { done, ..Item::new(Pos::START, joins) };
         Open { item, watcher, keeper, digest: None, charge }
     }
 

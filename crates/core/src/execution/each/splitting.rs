@@ -1,17 +1,26 @@
 //! Reads the stream of items, and starts a frame for each.
 
-use super::{Item, Join};
+use super::{Item, Join, Keeper};
 use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::execution::hand_offs::pool_owner;
 use crate::execution::{Consumer, FrameId, NodeId, Parent};
 use crate::plan::Contents;
-use crate::streams::{Next, Part, Reading, Remaking, StreamId, Streams};
+use crate::streams::{Next, Part, ReaderId, Reading, Remaking, StreamId, Streams};
+use bytes::Bytes;
 use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
 
 /// How many items start before other nodes get a turn.
 const STARTS_IN_A_ROW: usize = 64;
+
+pub(super) enum Filling {
+    Waits,
+    GoesOn,
+    Ended,
+    /// By a failure.
+    CutShort,
+}
 
 impl Execution {
     pub(super) fn split_items(&mut self, id: NodeId) {
@@ -39,7 +48,9 @@ impl Execution {
             offshoot_graph::Op::Each { stop_early: None, is_linked: false, .. }
         );
         let starved = if may_run_ahead { self.placement.starved_items(pool_owner(id)) as u64 } else { 0 };
-        let running = (self.placed_items(id) + self.duplicates_in(id)).saturating_sub(starved);
+        // Lost items come before new ones, whose places they are about to take.
+        let lost = if self.each(id).stopping { 0 } else { self.each(id).lineage.lost_count() };
+        let running = (self.placed_items(id) + self.duplicates_in(id) + lost).saturating_sub(starved);
         let crowded = !self.has_memory_for_item(id) || self.has_items_to_unpark(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, width, lead) = (each.items.len() as u64, each.width, each.lead);
@@ -106,7 +117,7 @@ impl Execution {
                 let mut rest = batch.clone();
                 item::take(&mut rest);
                 // A copy, so that a waiting item doesn't hold a whole batch in memory.
-                let own = bytes::Bytes::copy_from_slice(&batch[..batch.len() - rest.len()]);
+                let own = Bytes::copy_from_slice(&batch[..batch.len() - rest.len()]);
                 (item::take(&mut own.clone()), Piece::Data(own))
             }
             Piece::FileStart(header) => (file::record_of(&header), Piece::FileStart(header)),
@@ -159,29 +170,15 @@ impl Execution {
 
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {
         let key = self.item_key(id, piece, self.streams.pos(self.items_reader(id)));
-        // Reading a body again starts its item again, which a `once` command wouldn't survive.
-        let contents = self.nodes[id].step().contents;
-        let restarts = contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || self.each(id).rereads > 0;
         let each = self.each(id);
-        let (plan_id, number, waits) = (each.body, each.head + each.items.len() as u64, !each.items.is_empty());
+        let (number, waits) = (each.head + each.items.len() as u64, !each.items.is_empty());
         let eager = number > each.front;
         each.parking.remove(number);
-        let plan = self.plans[&plan_id].clone();
-        let header = if let Piece::FileStart(header) = piece { Some(FileHeader::decode(header)) } else { None };
-        let parcel = header.as_ref().and_then(|header| Some((0, header.layout.parcel.as_ref()?.files)));
-        let body = header.map(|_| {
-            let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
-            self.streams.set_retained(body, restarts || plan.wires[0].is_reread);
-            self.streams.set_remaking(body, Remaking::Restarting);
-            self.mark_body(body, self.streams.pos(self.items_reader(id)));
-            if parcel.is_none() {
-                self.produce_file_edge(body, piece.clone());
-            }
-            body
-        });
+        let read = self.streams.pos(self.items_reader(id));
+        let header = if let Piece::FileStart(header) = piece { Some(header) } else { None };
+        let (body, parcel) = header.map(|header| self.begin_body(id, number, header, read)).unzip();
         let joins = self.add_joins(id, Producer::Node(id), eager);
         let outputs: Vec<StreamId> = joins.iter().map(|join| self.streams.stream_of(join.reader)).collect();
-        let read = self.streams.pos(self.items_reader(id));
         let frame = self.start_item_frame(id, Parent::Item { node: id, number, key, read }, value, body, &outputs);
         // Steps that start from checkpoints may each go further back later, when the others have passed the start.
         let is_restored = || !self.checkpoints.is_empty() && self.checkpoints.has_any_under(&self.frame_path(frame));
@@ -189,8 +186,10 @@ impl Execution {
             self.streams.set_retained(body, true);
         }
         self.frames[frame].charge.add(piece.size() as u64);
+        let (transcripts, parcel) = (Keeper::of(self, id).new_transcripts(), parcel.flatten());
+        let header = header.filter(|_| !transcripts.is_empty()).map(|it| Bytes::copy_from_slice(it));
         let each = self.each(id);
-        each.items.push_back(Item { start, frame: Some(frame), body, parcel, joins, done: None });
+        each.items.push_back(Item { frame: Some(frame), body, parcel, transcripts, header, ..Item::new(start, joins) });
         each.running += 1;
         each.lead.cover(each.items.len() as u64);
         each.filling = body;
@@ -200,6 +199,30 @@ impl Execution {
         if !waits {
             self.wake(id);
         }
+    }
+
+    /// Gives the stream for an item's file, whose header ends at `read`, and its count if it is a parcel.
+    pub(super) fn begin_body(
+        &mut self,
+        id: NodeId,
+        number: u64,
+        header: &Bytes,
+        read: Pos,
+    ) -> (StreamId, Option<(u64, u64)>) {
+        // Reading a body again starts its item again, which a `once` command wouldn't survive.
+        let (contents, each) = (self.nodes[id].step().contents, self.each(id));
+        let (restarts, plan) =
+            (contents.has(Contents::RESTARTS) || contents.has(Contents::ONCE) || each.rereads > 0, each.body);
+        let plan = self.plans[&plan].clone();
+        let parcel = FileHeader::decode(header).layout.parcel.map(|parcel| (0, parcel.files));
+        let body = self.add_stream(Producer::Item(id, number), &plan.wires[0]);
+        self.streams.set_retained(body, restarts || plan.wires[0].is_reread);
+        self.streams.set_remaking(body, Remaking::Restarting);
+        self.mark_body(body, read);
+        if parcel.is_none() {
+            self.produce_file_edge(body, Piece::FileStart(header.clone()));
+        }
+        (body, parcel)
     }
 
     /// `read` is in the stream of items.
@@ -221,6 +244,17 @@ impl Execution {
         let reader = self.items_reader(id);
         let eager = self.has_place(id) && (!self.each(id).stopping || self.runs_every_item(id));
         self.streams.set_eager(body, eager);
+        let last = self.each(id).end() - 1;
+        match self.copy_body(id, last, reader, body) {
+            Filling::Waits => return false,
+            Filling::GoesOn => return true,
+            Filling::Ended => self.each(id).filling = None,
+            Filling::CutShort => (self.each(id).filling, self.each(id).cut_short) = (None, true),
+        }
+        true
+    }
+
+    pub(super) fn copy_body(&mut self, id: NodeId, number: u64, reader: ReaderId, body: StreamId) -> Filling {
         let (from, room) = (self.streams.pos(reader), self.streams.room(body));
         let room = self.streams.rest_of_file(reader, room);
         let mut next = self.streams.look(reader, room, self.streams.passing(reader, body));
@@ -229,14 +263,13 @@ impl Execution {
             next = self.streams.look(reader, room, Reading::Bytes);
         }
         let pieces = match next {
-            Next::Wait => return false,
-            Next::Barrier => return true,
+            Next::Wait => return Filling::Waits,
+            Next::Barrier => return Filling::GoesOn,
             // Only a failure ends a stream inside a file.
             Next::End => {
                 self.streams.end_stream(body, self.streams.pos(reader).end);
-                (self.each(id).filling, self.each(id).cut_short) = (None, true);
                 self.wake(id);
-                return true;
+                return Filling::CutShort;
             }
             Next::Pieces(pieces) => pieces,
         };
@@ -248,7 +281,7 @@ impl Execution {
             self.streams.advance(reader, pos);
             self.mark_body(body, pos);
             if matches!(part, Part::Here(Piece::FileEnd)) {
-                let parcel = self.each(id).items.back_mut().and_then(|item| item.parcel.as_mut());
+                let parcel = self.item(id, number).parcel.as_mut();
                 let (ended, files) =
                     parcel.map_or((1, 1), |(ended, files)| (std::mem::replace(ended, *ended + 1), *files));
                 if ended > 0 {
@@ -258,12 +291,11 @@ impl Execution {
                     continue;
                 }
                 self.streams.end_stream(body, End::Full);
-                self.each(id).filling = None;
                 self.wake(id);
-                break;
+                return Filling::Ended;
             }
             self.streams.forward(body, from, [(part, pos)]);
         }
-        true
+        Filling::GoesOn
     }
 }

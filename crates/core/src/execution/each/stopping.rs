@@ -118,7 +118,7 @@ impl Execution {
     }
 
     pub(super) fn stop_joining(&mut self, id: NodeId, number: u64) {
-        for port in 0..self.nodes[id].outs.len() {
+        for port in 0..self.item(id, number).joins.len() {
             let each = self.each(id);
             let at = (number - each.head) as usize;
             if self.is_let_go(id, port) {
@@ -140,7 +140,7 @@ impl Execution {
     }
 
     pub(super) fn may_join_head(&mut self, id: NodeId) -> bool {
-        if self.search(id).is_none() || self.each(id).head_is_needed {
+        if self.search(id).is_none() || self.each(id).head_is_needed || self.each(id).items[0].seed.is_some() {
             return true;
         }
         let head = &self.each(id).items[0];

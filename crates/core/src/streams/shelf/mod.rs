@@ -18,7 +18,7 @@ mod serving;
 mod slices;
 mod storing;
 
-use super::StreamId;
+use super::{StreamId, Whereabouts};
 use crate::checkpoints::Span;
 use crate::outbox::Outbox;
 use crate::wire::{Body, ChunkName, Loan, Note};
@@ -131,6 +131,8 @@ pub(super) enum News {
     Arrived(StreamId),
     /// Some chunks have become void.
     Voided,
+    /// One of them was unread. Of a shared one, every reader may have a copy.
+    Missed(ChunkName),
     /// That was for lack of room.
     Overflowed,
     /// Some chunks that were unread no longer depend on another engine.
@@ -224,6 +226,15 @@ impl Shelf {
     /// Whether a reader has yet to read the chunk, and its bytes are only on another engine.
     pub fn is_at_risk(&self, name: ChunkName) -> bool {
         self.entries.get(&name).is_some_and(|entry| entry.is_unread() && !entry.is_here())
+    }
+
+    pub fn locate(&self, name: ChunkName, span: Span) -> Whereabouts {
+        match self.entries.get(&name).filter(|entry| entry.parcel.unwrap_or(entry.span) == span) {
+            None => Whereabouts::Gone,
+            Some(entry) if entry.is_here() => Whereabouts::Here,
+            Some(entry) if entry.is_unread() => Whereabouts::Awaited,
+            Some(_) => Whereabouts::Elsewhere,
+        }
     }
 
     /// Whether another engine may still come for something.
@@ -390,6 +401,7 @@ impl Shelf {
         entry.askers.iter().for_each(|&asker| self.tell(asker, Note::Missing(name)));
         if entry.is_referred_to() {
             self.news.push(News::Voided);
+            self.news.extend((entry.is_unread() && !entry.shared).then_some(News::Missed(name)));
         }
     }
 }

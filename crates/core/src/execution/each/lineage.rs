@@ -1,0 +1,170 @@
+//! The joined items that an `each` can go back to, so that a lost one is made again by itself.
+//!
+//! **An item's record stays for as long as a reader may ask for output of it that is on another engine, or is lost.** So do
+//! those after it, since they are joined again with it, from their [transcripts](super::transcript). Only an acknowledgement or
+//! a lack of memory ends that sooner. The records outlast the node's end.
+//!
+//! A record is *live* while its item has a frame, which is until its output has been fetched and its work
+//! [settled](super::settling). It then *rests*, with just enough to start the item again.
+
+use super::Item;
+use super::transcript::Transcript;
+use crate::budget::Charge;
+use crate::checkpoints::Pos;
+use crate::streams::{StreamId, Streams, Whereabouts};
+use crate::wire::ChunkName;
+use offshoot_fleet::Counted;
+use offshoot_graph::{Provenance, Value};
+use std::collections::{BTreeSet, VecDeque};
+
+/// What a resting item is started again with.
+pub(super) struct Seed {
+    pub value: Value,
+    /// As in its frame's parent.
+    pub key: Option<u64>,
+    pub read: Pos,
+    /// For its whole record.
+    pub _charge: Charge,
+}
+
+pub(super) struct Record {
+    pub item: Item,
+    /// Where its outputs begin in the node's.
+    pub starts: Vec<Pos>,
+    /// Of the items before it.
+    pub before: Provenance,
+}
+
+#[derive(Default)]
+pub(super) struct Lineage {
+    /// Of the items just before the head.
+    records: Counted<VecDeque<Record>, 2>,
+    /// So many of the oldest rest.
+    resting: usize,
+    /// Items from the head on that count as done, and wait for a place to run again.
+    lost: BTreeSet<u64>,
+    /// Those that run again.
+    remade: BTreeSet<u64>,
+}
+
+impl Item {
+    /// Whether any of its chunks, joined or not, is no safer than this.
+    pub(super) fn has_output(&self, at_least: Whereabouts, streams: &Streams) -> bool {
+        self.has_unjoined_output_at_risk(streams)
+            || self.transcripts.iter().flat_map(|it| it.whereabouts(streams)).any(|it| it >= at_least)
+    }
+
+    pub(super) fn has_unjoined_output_at_risk(&self, streams: &Streams) -> bool {
+        self.joins.iter().any(|join| streams.is_at_risk(streams.stream_of(join.reader)))
+    }
+
+    pub(super) fn gave_any_of(&self, names: &[ChunkName]) -> bool {
+        self.transcripts.iter().any(|it| it.has_any_of(names))
+    }
+}
+
+impl Lineage {
+    pub fn len(&self) -> u64 {
+        self.records.len() as u64
+    }
+
+    pub fn live(&self) -> impl DoubleEndedIterator<Item = &Item> {
+        self.records.range(self.resting..).map(|record| &record.item)
+    }
+
+    pub fn live_count(&self) -> u64 {
+        (self.records.len() - self.resting) as u64
+    }
+
+    /// From the last that begins before this rank of the stream of items.
+    pub fn items_from(&self, rank: u64) -> impl Iterator<Item = &Item> + Clone {
+        let before = self.records.partition_point(|record| record.item.start.rank() < rank);
+        self.records.range(before.saturating_sub(1)..).map(|record| &record.item)
+    }
+
+    pub fn push(&mut self, mut record: Record) {
+        record.item.transcripts.iter_mut().for_each(Transcript::close);
+        self.records.push_back(record);
+    }
+
+    pub fn pop_newest(&mut self) -> Option<Record> {
+        let newest = self.records.pop_back();
+        self.resting = self.resting.min(self.records.len());
+        newest
+    }
+
+    /// Takes the oldest item, which is live, if it would be of no use at rest. That is the way of most items.
+    pub fn pop_traceless(&mut self) -> Option<Item> {
+        let is_traceless =
+            |it: &mut Record| self.resting == 0 && !it.item.transcripts.iter().any(Transcript::has_chunks);
+        self.records.pop_front_if(is_traceless).map(|record| record.item)
+    }
+
+    /// The oldest live item rests from now on. The caller takes its frame, and gives it a seed.
+    pub fn rest_oldest(&mut self) -> &mut Item {
+        self.resting += 1;
+        self.newest_resting()
+    }
+
+    pub fn newest_resting(&mut self) -> &mut Item {
+        &mut self.records[self.resting - 1].item
+    }
+
+    /// Takes the oldest item if it rests, and either `must_go` or is of no more use. The `outs` end at `head_outs`.
+    pub fn pop_spent(
+        &mut self,
+        must_go: bool,
+        streams: &Streams,
+        outs: &[StreamId],
+        head_outs: &[Pos],
+    ) -> Option<Item> {
+        let oldest = self.records.front().filter(|_| self.resting > 0)?;
+        let ends = self.records.get(1).map_or(head_outs, |next| &next.starts);
+        let may_be_asked_for = |(port, transcript): (usize, &Transcript)| {
+            let is_wanted = streams.may_be_asked_before(outs[port], ends[port].offset);
+            let least = if is_wanted { Whereabouts::Gone } else { Whereabouts::Elsewhere };
+            transcript.whereabouts(streams).any(|it| it >= least)
+        };
+        if !must_go && oldest.item.transcripts.iter().enumerate().any(may_be_asked_for) {
+            return None;
+        }
+        self.resting -= 1;
+        self.records.pop_front().map(|record| record.item)
+    }
+
+    /// How many begin at or before this offset of an output.
+    pub fn count_up_to(&self, port: usize, offset: u64) -> u64 {
+        self.records.partition_point(|record| record.starts[port].offset <= offset) as u64
+    }
+
+    /// How many come before the first that gave one of these chunks, if one did.
+    pub fn count_before_maker(&self, names: &[ChunkName]) -> Option<u64> {
+        self.records.iter().position(|record| record.item.gave_any_of(names)).map(|at| at as u64)
+    }
+
+    pub fn into_items(self) -> impl DoubleEndedIterator<Item = Item> {
+        self.records.0.into_iter().map(|record| record.item)
+    }
+
+    pub fn set_lost(&mut self, numbers: BTreeSet<u64>) {
+        self.lost = numbers;
+    }
+
+    pub fn lost_count(&self) -> u64 {
+        self.lost.len() as u64
+    }
+
+    pub fn pop_lost(&mut self) -> Option<u64> {
+        self.lost.pop_first()
+    }
+
+    pub fn note_remade(&mut self, number: u64) {
+        self.lost.remove(&number);
+        self.remade.insert(number);
+    }
+
+    /// The caller notes those again that it has yet to look after.
+    pub fn take_remade(&mut self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.remade)
+    }
+}

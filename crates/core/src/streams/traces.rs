@@ -1,0 +1,74 @@
+//! A trace names a chunk without holding it, so it keeps no engine, spool or loan in use.
+
+use super::shelf::Reference;
+use super::{Event, ReaderId, Remaking, StreamId, Streams};
+use crate::checkpoints::Span;
+use crate::wire::ChunkName;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Trace {
+    name: ChunkName,
+    span: Span,
+    shared: bool,
+}
+
+impl Trace {
+    pub fn of(reference: &Reference) -> Self {
+        Self { name: reference.name, span: reference.span, shared: reference.shared }
+    }
+
+    pub fn name(self) -> ChunkName {
+        self.name
+    }
+}
+
+/// Where a traced chunk is, from the safest on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Whereabouts {
+    Here,
+    /// It is void, or nothing held it any more.
+    Gone,
+    /// It is kept on another engine, in case a reader has to start again.
+    Elsewhere,
+    /// A reader has yet to fetch it from there.
+    Awaited,
+}
+
+impl Streams {
+    pub fn locate(&self, trace: Trace) -> Whereabouts {
+        self.shelf.locate(trace.name, trace.span)
+    }
+
+    pub fn refer_to(&mut self, trace: Trace) -> Option<Reference> {
+        (self.locate(trace) != Whereabouts::Gone).then(|| self.shelf.refer(trace.name, trace.shared))
+    }
+
+    /// Whether a reader may yet ask for what comes just before this offset.
+    pub fn may_be_asked_before(&self, id: StreamId, offset: u64) -> bool {
+        let stream = &self.streams[id];
+        let retained_from = self.retained_from(stream).map_or(u64::MAX, |from| from.max(stream.needed_from));
+        retained_from.min(self.pin(id)) < offset
+    }
+
+    /// Whether its data can be had again with no command, and is then the same.
+    pub fn is_cheap(&self, id: StreamId) -> bool {
+        let stream = &self.streams[id];
+        stream.remaking == Remaking::Cheap && !stream.nondeterministic && !stream.is_from_search
+    }
+
+    /// Has a gap in the stream made again now, and not only once this reader has come to it.
+    pub fn ask_for_all(&mut self, reader: ReaderId) {
+        let id = self.stream_of(reader);
+        match self.streams[id].buffer.first_gap(self.streams[id].head.offset) {
+            Some(_) if self.is_inbound(id) => self.refetch(id),
+            Some(offset) => self.events.push_back(Event::Missing(id, offset)),
+            None => {}
+        }
+    }
+
+    /// The chunks that [`Event::Missed`] has told of, in order.
+    pub fn take_missed(&mut self) -> Vec<ChunkName> {
+        self.missed.sort_unstable();
+        std::mem::take(&mut self.missed)
+    }
+}
