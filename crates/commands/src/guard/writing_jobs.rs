@@ -95,7 +95,8 @@ impl WritingJobs {
             let Some(file) = self.result_among(&writer.written_files) else { continue };
             self.awaited.extend(with_ancestors(writer, survivors).map(|process| (process.pid, file.clone())));
         }
-        let writer = survivors.iter().rev().find_map(|it| {
+        // One may have passed for a job before its wrapper had that name.
+        let writer = jobs().rev().find_map(|it| {
             Some(CutOff::Writer { file: self.awaited.get(&it.pid)?.display().to_string(), program: it.name.clone() })
         });
         let is_awaited = |job: &&Survivor| match self.kind {
