@@ -305,6 +305,25 @@ fn a_tree_of_any_depth_is_removed() {
 }
 
 #[test]
+fn a_tree_of_many_files_is_removed_and_what_it_links_to_stays() {
+    let base = tempfile::tempdir().unwrap();
+    let (root, outside) = (base.path().join("root"), base.path().join("outside"));
+    fs::create_dir(&outside).unwrap();
+    fs::write(outside.join("kept"), "").unwrap();
+    for number in 0..9000 {
+        let folder =
+            if number < 5000 { root.join("flat") } else { root.join(format!("{}/{}", number % 7, number % 90)) };
+        fs::create_dir_all(&folder).unwrap();
+        match number % 100 {
+            0 => std::os::unix::fs::symlink(&outside, folder.join(number.to_string())).unwrap(),
+            _ => fs::write(folder.join(number.to_string()), "").unwrap(),
+        }
+    }
+    offshoot_filetree::remove_tree(&root).unwrap();
+    assert!(!root.exists() && outside.join("kept").exists());
+}
+
+#[test]
 fn a_large_folder_gives_the_same_matches_however_it_is_listed() {
     let folder = tempfile::tempdir().unwrap();
     let matches = |pattern: &str| -> Vec<String> {
