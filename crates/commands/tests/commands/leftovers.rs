@@ -65,7 +65,8 @@ fn a_reader_that_is_known_late_gets_its_end_from_a_daemon() {
     let late = "builtin() { [[ ${2-} != sh-reader ]] || { while [ -e /proc/$$ ]; do sleep 0.01; done; sleep 0.3; }; \
                 command builtin \"$@\"; }";
     let text = format!("{late}; exec > >(cat > o/a); setsid sleep 300 & seq 2; until [ -s o/a ]; do sleep 0.01; done");
-    assert_eq!(Bench::new().run(CommandSpec { daemons: true, ..keeping(&text) }, vec![]).0, Accepted(0));
+    let spec = CommandSpec { daemons: true, read: [false, false, true], ..keeping(&text) };
+    assert_eq!(Bench::new().run(spec, vec![]).0, Accepted(0));
 }
 
 #[test]
