@@ -10,4 +10,4 @@ Status: fixed
 - **How it was traced.** Stalls of the engine and the guard showed nothing, in 120 runs of the test and 656 commands of 0.4.0: it is the shell that must
   stall. Holding the wrapper up showed it at will, in 0.4.0 too. The two first failures left no trace, so it is only likely that they were this.
 - **Fix.** A process is awaited as a writer only while it counts as a job.
-- **Test.** `a_reader_that_is_known_late_gets_its_end_from_a_daemon`.
+- **Test.** `a_reader_is_no_longer_awaited_once_its_wrapper_has_its_name`.

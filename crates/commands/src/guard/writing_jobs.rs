@@ -162,3 +162,18 @@ fn is_lone_sleep(process: &Survivor, all: &[Survivor]) -> bool {
 fn with_ancestors<'a>(process: &'a Survivor, all: &'a [Survivor]) -> impl Iterator<Item = &'a Survivor> {
     std::iter::successors(Some(process), |child| all.iter().find(|it| it.pid == child.parent)).take(all.len())
 }
+
+#[test]
+fn a_reader_is_no_longer_awaited_once_its_wrapper_has_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().canonicalize().unwrap().join("kept");
+    std::fs::write(&file, "").unwrap();
+    let mut jobs =
+        WritingJobs { work: folder.path().into(), kept: [vec!["kept".into()], vec![]], ..Default::default() };
+    let verdicts = ["bash", READER_NAME].map(|name| {
+        let wrapper = Survivor { pid: 1, name: name.into(), is_in_session: true, ..Survivor::default() };
+        let reader = Survivor { pid: 2, parent: 1, written_files: vec![file.clone()], ..Survivor::default() };
+        jobs.judge(&[wrapper, reader], true)
+    });
+    assert_eq!(verdicts, [Some(Verdict::Wait(Vec::new())), None]);
+}

@@ -59,16 +59,6 @@ fn a_background_job_finishes_the_files_that_are_kept() {
     }
 }
 
-/// The function holds the substitution's wrapper up until the command has exited, and the guard has had time to look.
-#[test]
-fn a_reader_that_is_known_late_gets_its_end_from_a_daemon() {
-    let late = "builtin() { [[ ${2-} != sh-reader ]] || { while [ -e /proc/$$ ]; do sleep 0.01; done; sleep 0.3; }; \
-                command builtin \"$@\"; }";
-    let text = format!("{late}; exec > >(cat > o/a); setsid sleep 300 & seq 2; until [ -s o/a ]; do sleep 0.01; done");
-    let spec = CommandSpec { daemons: true, read: [false, false, true], ..keeping(&text) };
-    assert_eq!(Bench::new().run(spec, vec![]).0, Accepted(0));
-}
-
 #[test]
 fn a_job_that_still_writes_a_kept_file_after_the_grace_period_fails_the_command() {
     let message = Bench::with_grace(Duration::from_secs(1)).failure(keeping("exec 3> o/a; sleep 300 &"), vec![]);
