@@ -42,7 +42,7 @@ Runs are in the order in which they were made. The ratio is the median after ÷ 
 ## What it shows
 
 - **`command-files` is slower in every run.** Its 30,000 files took 6.3 s, and had taken 2.8. That is 3.5 s more, for only 1.9 more
-  CPU-seconds. The cause hasn't been traced.
+  CPU-seconds. The cause was [the removal of a command's copies](removing-copied-files.md).
 - **Three runs can't settle the smaller changes.** The shell's pipe, which runs none of our code, ranged from 1.11 to 1.40 GB/s.
   A small run's median is 1.6 ms longer, but the newer build had both the slowest turn and the fastest.
 - The older build's first `tree`, at 0.721 GB/s, was the first run on a fresh machine. Its other two are as fast as the newer
