@@ -51,7 +51,7 @@ for turn in range(1024):
         match bench.events.iter().map(|it| it.1).find(|it| matches!(it, Output { .. } | Finished(_))).unwrap() {
             Output { pieces, .. } => {
                 assert!((1..=bytes_max).contains(&pieces[0].parts().1.len()));
-                bytes.extend_from_slice(&pieces[0].parts().1);
+                bytes.extend_from_slice(pieces[0].parts().1);
             }
             end => {
                 assert!(matches!(end, Finished(Accepted(0))), "{end:?}");
