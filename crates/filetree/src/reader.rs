@@ -206,6 +206,13 @@ impl Sighting {
     }
 }
 
+impl Seen {
+    /// Its place and length, if it is a plain file without holes.
+    pub fn whole_file(&self) -> Option<(&Path, u64)> {
+        (self.metadata.is_file() && !may_have_holes(&self.metadata)).then(|| (&*self.on_disk, self.metadata.len()))
+    }
+}
+
 impl FirstNames {
     /// Gives the earlier path of the same file.
     fn meet(&mut self, path: &Bytes, metadata: &Metadata) -> Option<Bytes> {

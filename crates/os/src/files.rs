@@ -141,8 +141,13 @@ mod system {
 
     /// Options under which a new file is for this user only. The caller adds how to open it.
     pub fn private_file_options() -> OpenOptions {
+        file_options_with_mode(0o600)
+    }
+
+    /// The same with any mode, which the umask narrows.
+    pub fn file_options_with_mode(mode: u32) -> OpenOptions {
         let mut options = OpenOptions::new();
-        options.mode(0o600);
+        options.mode(mode);
         options
     }
 }
@@ -211,6 +216,10 @@ mod system {
     }
 
     pub fn private_file_options() -> OpenOptions {
+        OpenOptions::new()
+    }
+
+    pub fn file_options_with_mode(_mode: u32) -> OpenOptions {
         OpenOptions::new()
     }
 }

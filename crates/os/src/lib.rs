@@ -38,9 +38,9 @@ pub use clock::now;
 pub use cloud::is_metadata_address;
 pub use cover::{cover_folder, renew_cover};
 pub use files::{
-    FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, free_disk_bytes,
-    private_file_options, punch_hole, rename_to_free_name, replace_private_file, set_file_mode, start_writeback,
-    symlink, sync_dir, sync_open_dir,
+    FileIdentity, HAS_MODES, create_dir, create_private_dir, file_identity, file_mode, file_options_with_mode,
+    free_disk_bytes, private_file_options, punch_hole, rename_to_free_name, replace_private_file, set_file_mode,
+    start_writeback, symlink, sync_dir, sync_open_dir,
 };
 pub use handle::PathHandle;
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};

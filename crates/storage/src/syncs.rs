@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::thread::ScopedJoinHandle;
 
 /// Beyond this many paths, whole disks are synced where that works. It also waits for other programs' writes, so it isn't
 /// done sooner.
@@ -156,6 +157,15 @@ pub fn map_shares<T: Sync, U: Send + Sync>(
     let shares = Vec::from_iter(shares.map(|share| (share, OnceLock::new())));
     in_parallel(&shares, |(share, outcome)| outcome.set(work(share)).or(Ok(())))?;
     shares.into_iter().filter_map(|(_, outcome)| outcome.into_inner()).collect()
+}
+
+/// Does the second on another thread, if one can be had.
+pub fn both<A, B: Send>(first: impl FnOnce() -> A, second: impl Fn() -> B + Sync) -> (A, B) {
+    std::thread::scope(|scope| {
+        let other = std::thread::Builder::new().spawn_scoped(scope, &second);
+        let join = |other: ScopedJoinHandle<B>| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        (first(), other.map_or_else(|_| second(), join))
+    })
 }
 
 /// Runs jobs that mostly wait, on this thread and a few more.

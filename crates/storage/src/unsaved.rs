@@ -8,7 +8,7 @@ use crate::error::{Context, Result};
 use crate::journal::OpenSink;
 use crate::prefix::BLOCK_BYTES;
 use crate::root::Root;
-use crate::sinks::{Kind, MANIFEST};
+use crate::sinks::{Kind, MANIFEST, flatten};
 use crate::staging::{Label, LockedFile, Purpose, Segments};
 use crate::syncs::{Syncs, folder_of};
 use crate::watches::{watch_disk_of, watch_file};
@@ -58,9 +58,9 @@ pub fn save_staged_again<'a>(root: &Root, sinks: impl Iterator<Item = &'a OpenSi
 /// Gives `visit` each of a sink's files, with how much of it is acknowledged. Those that another root holds are its own.
 fn visit_staged(root: &Root, sink: &OpenSink, mut visit: impl FnMut(&Path, u64) -> Result<()>) -> Result<()> {
     let (state, staging) = (&sink.acknowledged, path_from_bytes(&sink.staging));
-    let (locked, bodies) = match state.kind {
+    let (locked, folder) = match state.kind {
         Kind::File => (staging, None),
-        Kind::Tree => (staging.join(MANIFEST), staging.read_dir().ok()),
+        Kind::Tree => (staging.join(MANIFEST), Some(staging)),
         Kind::Uploads => return Ok(()),
         _ if root.folder.is_mirrored() => return Ok(()),
         Kind::Rolling(_) => {
@@ -73,7 +73,9 @@ fn visit_staged(root: &Root, sink: &OpenSink, mut visit: impl FnMut(&Path, u64) 
             return Segments::new(root, state.id).parts_from(from)?.try_for_each(|(path, from)| visit(&path, from));
         }
     };
-    let Some(_lock) = LockedFile::open_if_free(&locked, Purpose::Staging) else { return Ok(()) };
+    let Some(lock) = LockedFile::open_if_free(&locked, Purpose::Staging) else { return Ok(()) };
+    folder.iter().try_for_each(|folder| flatten(folder, &lock.0))?;
+    let bodies = folder.and_then(|folder| folder.read_dir().ok());
     let is_body = |path: &PathBuf| path.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_some();
     let bodies = bodies.into_iter().flatten().flatten().map(|entry| entry.path()).filter(is_body);
     bodies.chain([locked]).try_for_each(|path| {

@@ -58,6 +58,12 @@ pub fn watch_disk_of(folder: &Path) -> Option<u64> {
         .map(|_| device)
 }
 
+/// Call it after writes in or below a folder, in place of watching each. The next [`sync_file`] in that folder then has
+/// its whole disk synced. False if that can't be.
+pub fn watch_folder(folder: &Path) -> bool {
+    watch_disk_of(folder).map(|device| WATCHES.lock().crowded.insert(folder.into(), device)).is_some()
+}
+
 /// Call it after each write that [`sync_file`] is to answer for.
 pub fn watch_file(path: &Path, file: &File) -> Result<()> {
     watch(path, file, || file.try_clone())

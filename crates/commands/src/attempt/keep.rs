@@ -2,6 +2,7 @@
 
 use super::emit::Version;
 use super::links::{LinkCheck, Site};
+use super::prefetch::Prefetch;
 use super::{Attempt, KILLED, Reads, Step, failure};
 use crate::Original;
 use bytes::Bytes;
@@ -31,7 +32,9 @@ pub struct Keep {
 }
 
 struct Kept {
-    reader: TreeReader,
+    reader: Prefetch,
+    /// How much may be read ahead of what has been asked for.
+    spare_bytes: usize,
     /// The attempt's folder, if its files were made in a container.
     beneath: Option<PathBuf>,
     left_out: Option<Glob>,
@@ -50,6 +53,8 @@ struct Current {
     /// What has yet to be sent before the body.
     start: Vec<Piece>,
     file: Option<File>,
+    /// What is left of a body that was read ahead, in place of `file`.
+    held: Bytes,
     original: Option<Arc<Original>>,
     sent: u64,
     length: u64,
@@ -162,9 +167,18 @@ pub async fn send(
     // A file with a version is a snapshot, which no container sees.
     let beneath = work.parent().filter(|_| attempt.has_container() && version.is_none()).map(PathBuf::from);
     let final_folder = (version.is_none() && has_final_files(attempt)).then(|| work.clone());
-    let reader = reader.leaving(seen_at.clone());
-    let mut kept =
-        Kept { reader, beneath, links, left_out, version, final_folder, modes: attempt.modes.clone(), current: None };
+    let (reader, spare_bytes) = (Prefetch::new(reader.leaving(seen_at.clone())), 0);
+    let mut kept = Kept {
+        reader,
+        spare_bytes,
+        beneath,
+        links,
+        left_out,
+        version,
+        final_folder,
+        modes: attempt.modes.clone(),
+        current: None,
+    };
     kept = attempt.resources.on_disk(move || kept.find_next().map(|()| kept)).await.map_err(uncollected)?;
     // The middle of a large file is read while the core takes the part before it.
     let mut ahead = Bytes::new();
@@ -217,9 +231,10 @@ impl Kept {
         let is_left_out = |entry: &Entry| {
             entry.header.kind != FileKind::Folder && self.left_out.iter().any(|glob| glob.matches(&entry.header.path))
         };
-        let Some(mut entry) = self.reader.find(|entry| !entry.as_ref().is_ok_and(is_left_out)).transpose()? else {
-            return Ok(());
-        };
+        let open = |path: &Path| self.beneath.as_ref().map_or_else(|| File::open(path), |it| open_beneath(it, path));
+        let mut matches = std::iter::from_fn(|| self.reader.next(self.spare_bytes, open).transpose());
+        let next = matches.find(|found| !found.as_ref().is_ok_and(|(entry, _)| is_left_out(entry)));
+        let Some((mut entry, content)) = next.transpose()? else { return Ok(()) };
         if let Some(links) = self.links.as_ref().filter(|_| entry.header.kind == FileKind::Symlink) {
             links.check(&entry.header)?;
         }
@@ -228,16 +243,18 @@ impl Kept {
             start: vec![entry.header.to_piece()],
             header: entry.header,
             file: None,
+            held: Bytes::new(),
             original: None,
             sent: 0,
             length: 0,
         };
-        match entry.body {
-            Body::Empty => {}
-            Body::OnDisk(path, metadata) => {
-                let file =
-                    self.beneath.as_ref().map_or_else(|| File::open(&path), |folder| open_beneath(folder, &path));
-                let file = file.map_err(|error| current.about(error))?;
+        match (entry.body, content) {
+            (Body::Empty, _) => {}
+            (Body::OnDisk(_, metadata), Some(content)) if content.len() as u64 == metadata.len() => {
+                (current.length, current.held) = (metadata.len(), content);
+            }
+            (Body::OnDisk(path, metadata), _) => {
+                let file = open(&path).map_err(|error| current.about(error))?;
                 current.length = metadata.len() - current.header.layout.hole_bytes();
                 let is_large = current.header.kind == FileKind::File && current.length >= ORIGINAL_BYTES_MIN;
                 current.original =
@@ -251,6 +268,8 @@ impl Kept {
 
     fn batch(&mut self, bytes_max: usize) -> io::Result<Vec<Piece>> {
         let (mut pieces, mut room) = (Vec::new(), bytes_max);
+        // A file with a version is looked at again once it has been read.
+        self.spare_bytes = if bytes_max >= READ_AHEAD_BYTES_MIN && self.version.is_none() { bytes_max } else { 0 };
         while let Some(current) = &mut self.current {
             if !current.start.is_empty() {
                 let cost = current.start.iter().map(Piece::size).sum::<usize>() + FILE_OVERHEAD_BYTES;
@@ -284,6 +303,10 @@ impl Current {
     fn read(&mut self, room: usize) -> io::Result<Option<Bytes>> {
         let (place, run) = locate(&self.header.layout, self.sent);
         let length = run.min(self.length - self.sent).min(room as u64) as usize;
+        if length > 0 && !self.held.is_empty() {
+            self.sent += length as u64;
+            return Ok(Some(self.held.split_to(length)));
+        }
         let Some(file) = self.file.as_ref().filter(|_| length > 0) else { return Ok(None) };
         let data = offshoot_os::read_at(file, place, length)?;
         self.sent += length as u64;

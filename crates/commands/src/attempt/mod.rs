@@ -23,6 +23,7 @@ mod modes;
 mod mounted;
 mod moving;
 mod output;
+mod prefetch;
 mod records;
 mod remains;
 mod reports;

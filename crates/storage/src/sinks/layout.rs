@@ -420,7 +420,7 @@ impl Layout {
 }
 
 /// Each path comes with its owner.
-fn note_all_written(root: &Root, files: &[(PathBuf, u64)]) -> Result<()> {
+pub fn note_all_written(root: &Root, files: &[(PathBuf, u64)]) -> Result<()> {
     let seen = map_in_shares(files, |(path, _)| found(path.symlink_metadata()).cant("read", path))?;
     files.iter().zip(seen).try_for_each(|((path, owner), seen)| root.footprint.note_seen(root, path, *owner, seen))
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use offshoot_graph::FileHeader;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
+use std::path::Path;
 
 pub struct Record {
     pub header: FileHeader,
@@ -48,18 +49,23 @@ pub fn visit(
     manifest: &Staged,
     place: &mut Place,
     end: u64,
+    visit: impl FnMut(u64, Record) -> Result<bool>,
+) -> Result<bool> {
+    visit_file((manifest.file()?, &manifest.path), place, end, visit)
+}
+
+pub fn visit_file(
+    (file, path): (&File, &Path),
+    place: &mut Place,
+    end: u64,
     mut visit: impl FnMut(u64, Record) -> Result<bool>,
 ) -> Result<bool> {
-    let mut reader = BufReader::new(Reader { file: manifest.file()?, offset: place.log.len });
+    let mut reader = BufReader::new(Reader { file, offset: place.log.len });
     let (mut length, mut fields) = ([0; 4], Vec::new());
     while place.log.len < end {
-        reader.read_exact(&mut length).cant("read", &manifest.path)?;
+        reader.read_exact(&mut length).cant("read", path)?;
         fields.clear();
-        reader
-            .by_ref()
-            .take(u32::from_le_bytes(length).into())
-            .read_to_end(&mut fields)
-            .cant("read", &manifest.path)?;
+        reader.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut fields).cant("read", path)?;
         let (header, body): (Bytes, Prefix) = decode(&fields)?;
         if !visit(place.files, Record { header: FileHeader::decode(&header), body })? {
             return Ok(false);

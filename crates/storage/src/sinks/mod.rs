@@ -3,7 +3,7 @@
 
 mod append;
 mod backlog;
-mod blanks;
+mod batch;
 mod closed;
 mod file;
 mod layout;
@@ -15,6 +15,7 @@ mod printed_file;
 mod printer;
 mod repeats;
 pub mod rolling;
+mod shape;
 mod sink;
 mod spellings;
 mod state;
@@ -27,7 +28,7 @@ mod writer;
 use crate::error::Result;
 use crate::root::Root;
 use crate::syncs::Syncs;
-pub use blanks::BlanksTurn;
+pub use batch::BatchTurn;
 pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
 pub use own_stdout::{OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout};
@@ -36,6 +37,7 @@ pub use placing::{Route, check_replaceable, nearest_folder, was_seen};
 pub use printed_file::PrintedFile;
 pub use printer::{Printer, printed_part};
 pub use repeats::Repeats;
+pub use shape::flatten;
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
 use std::path::Path;
@@ -62,6 +64,16 @@ pub trait Stager {
     /// Notes that `state` describes what is staged, so that it can be checked later without reading. The state
     /// before it is forgotten, unless it `was_saved`.
     fn remember(&mut self, state: &SinkState, was_saved: bool);
+
+    /// Whether files that have ended are only in its memory.
+    fn has_unwritten_files(&self) -> bool {
+        false
+    }
+
+    /// Writes all that is only in its memory.
+    fn catch_up(&mut self, _root: &Root) -> Result<()> {
+        Ok(())
+    }
 
     /// Frees the room of what it has staged beyond `acknowledged`, as far as it can.
     fn shrink(&mut self, _root: &Root, _acknowledged: &SinkState) {}

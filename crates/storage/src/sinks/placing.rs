@@ -5,18 +5,20 @@
 use crate::encoding::key_of;
 use crate::error::{Context, Result, diverged, fail, found};
 use crate::footprint::replaced;
-use crate::prefix::{Checkpoints, Prefix};
+use crate::prefix::Prefix;
 use crate::rivals::{check_not_behind, lock_name};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
-use crate::syncs::{Syncs, folder_of};
+use crate::syncs::{Syncs, folder_of, in_parallel};
 use crate::watches::{unwatch, watch_disk_of, watch_file};
 use offshoot_filetree::if_settable;
 use offshoot_os::{file_mode, path_bytes, read_at};
 use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// Stands in a hidden name for the one file that tries a rename out.
 const PROBE: u64 = u64::MAX;
@@ -24,6 +26,10 @@ const PROBE: u64 = u64::MAX;
 const LINK: u64 = u64::MAX - 1;
 /// A few for each thread that prepares files.
 const TRIALS_KEPT: usize = 16;
+/// What one thread reads back of a large file before it takes another part.
+const PART_BYTES: u64 = 16 << 20;
+/// At once. It stays in the core's cache from the read to the CRC.
+const READ_BACK_BYTES: usize = 128 << 10;
 /// A staged file has to be read and synced.
 pub const OWNER_USE: u32 = 0o600;
 
@@ -47,7 +53,7 @@ pub enum Mode {
 }
 
 impl Mode {
-    fn of_new(self, allowed: u32) -> u32 {
+    pub fn of_new(self, allowed: u32) -> u32 {
         match self {
             Self::Usual => 0o666 & allowed,
             Self::AtMost(mode) => mode & (allowed | !0o077),
@@ -64,14 +70,14 @@ impl Mode {
 }
 
 /// What a trial has shown of a folder.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Trial {
     /// Whether a rename reaches it from the staging folder.
     pub is_direct: bool,
     /// The permission bits that a new file may have there.
-    allowed: u32,
+    pub allowed: u32,
     /// The group of a new file there, unless it gets an ACL too.
-    group: Option<u32>,
+    pub group: Option<u32>,
 }
 
 /// The last pairs of folders that were tried in this commit. Its lock also covers every use of a [`PROBE`].
@@ -412,6 +418,11 @@ pub fn to_replace(root: &Root, path: &Path, owner: u64, content: Prefix) -> Resu
 /// The content of a link is its target.
 pub fn has_content(path: &Path, content: Prefix) -> Result<bool> {
     let Some(metadata) = found(fs::symlink_metadata(path)).cant("read", path)? else { return Ok(false) };
+    is_content(path, &metadata, content)
+}
+
+/// The same, for a caller that has looked at the path. A large file is read by several threads.
+pub fn is_content(path: &Path, metadata: &Metadata, content: Prefix) -> Result<bool> {
     if metadata.is_symlink() {
         return Ok(Prefix::default().then(path_bytes(&fs::read_link(path).cant("read", path)?)) == content);
     }
@@ -419,5 +430,19 @@ pub fn has_content(path: &Path, content: Prefix) -> Result<bool> {
         return Ok(false);
     }
     let file = File::open(path).cant("read", path)?;
-    Checkpoints::default().holds(content, |offset, length| read_at(&file, offset, length).cant("read", path))
+    let read_part = |part: Range<u64>| {
+        let mut read = Prefix::default();
+        for offset in part.clone().step_by(READ_BACK_BYTES) {
+            let length = (part.end - offset).min(READ_BACK_BYTES as u64) as usize;
+            read = read.then(&read_at(&file, offset, length).cant("read", path)?);
+        }
+        Result::<_>::Ok(read)
+    };
+    if content.len <= PART_BYTES {
+        return Ok(read_part(0..content.len)? == content);
+    }
+    let parts = (0..content.len).step_by(PART_BYTES as usize).map(|start| (start, OnceLock::new()));
+    let parts = Vec::from_iter(parts);
+    in_parallel(&parts, |(start, read)| Ok(_ = read.set(read_part(*start..content.len.min(start + PART_BYTES))?)))?;
+    Ok(parts.into_iter().filter_map(|(_, read)| read.into_inner()).fold(Prefix::default(), Prefix::joined) == content)
 }

@@ -306,12 +306,21 @@ impl Sink {
         self.destination(root)?.stager().ok_or(Fault::StaleState)
     }
 
-    /// Stages the piece that follows `state`, or the end, and advances the state.
-    pub fn stage(&mut self, root: &Root, state: &mut SinkState, was_saved: bool, piece: Option<&Piece>) -> Result<()> {
+    /// Stages the piece that follows `state`, or the end, and advances the state. Says whether files are left unwritten.
+    pub fn stage(
+        &mut self,
+        root: &Root,
+        state: &mut SinkState,
+        was_saved: bool,
+        piece: Option<&Piece>,
+    ) -> Result<bool> {
         if self.acknowledged.complete {
             return diverged(state.name());
         }
         let destination = self.stager(root)?;
+        if was_saved || piece.is_none() {
+            destination.catch_up(root)?;
+        }
         if let Some(piece) = piece {
             destination.stage(root, state, piece)?;
             state.count(piece);
@@ -322,7 +331,12 @@ impl Sink {
             destination.pause();
             state.complete = true;
         }
-        Ok(())
+        Ok(destination.has_unwritten_files())
+    }
+
+    pub fn catch_up(&mut self, root: &Root, generation: u64) -> Result<()> {
+        self.check_generation(generation)?;
+        self.stager(root)?.catch_up(root)
     }
 
     pub fn pause(&mut self, generation: u64) {

@@ -1,11 +1,12 @@
 //! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
-//! acknowledged. The manifest's lock covers the folder.
+//! acknowledged, unless all can go in one [`shape`]. The manifest's lock covers the folder.
 
-use super::blanks::Blanks;
+use super::batch::{Batch, staged_mode};
 use super::layout::{LastFolder, Layout, body_in, is_staged};
 use super::manifest::{self, Place, Record};
 use super::placing::{LastPlace, has_content};
 use super::repeats::{FirstFiles, Repeats};
+use super::shape;
 use super::spellings::Spellings;
 use super::{Publisher, SinkState, Stager, check_movable, not_staged, out_of_order};
 use crate::error::{Context, Result, diverged, fail, found};
@@ -15,28 +16,44 @@ use crate::root::Root;
 use crate::sources::tree::note_folder;
 use crate::staging::{NamingMark, Occupant, Staged, occupant};
 use crate::syncs::{SHARE_ITEMS_MIN, Syncs};
+use crate::watches::watch_folder;
 use bytes::Bytes;
 use offshoot_filetree::{check_link_target, check_relative};
 use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::set_file_mode;
 use offshoot_treatment::Fault;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 pub const MANIFEST: &str = "manifest";
-const NAMING_MARK: &str = "named";
+pub const NAMING_MARK: &str = "named";
 /// A finished body keeps its checkpoints if reading it again would be slow, and only the last few do.
 const REMEMBERED_BODY_BYTES_MIN: u64 = 1 << 20;
 const REMEMBERED_BODIES_MAX: usize = 64;
 /// Their records are in memory meanwhile.
 const PREPARED_TOGETHER_MAX: usize = 1024;
-/// A tree that has begun this many files without a pause is worth [`Blanks`].
-const BLANKS_AFTER_FILES: u64 = 256;
+/// A tree that has begun this many files without a pause is worth a [`Batch`].
+const BATCH_AFTER_FILES: u64 = 256;
+
+/// How far a tree has got with being staged in its own shape.
+#[derive(Clone, Copy, PartialEq)]
+enum Shaping {
+    /// Its staging folder has just been made.
+    New,
+    Possible,
+    Begun,
+    Prepared,
+    Over,
+}
 
 pub struct Tree {
     layout: Layout,
-    blanks: Option<Blanks>,
+    batch: Batch,
+    /// The place that follows the batch's last record.
+    batch_end: Place,
+    shaping: Shaping,
     manifest: Staged,
     /// The bodies of the records before this are known to be staged, or are acknowledged.
     verified: Place,
@@ -69,7 +86,8 @@ pub(super) fn locate_dir(root: &Root, state: &SinkState) -> Result<PathBuf> {
 impl Tree {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let dir = root.first_place(state).map_or_else(|| locate_dir(root, state), Ok)?;
-        let make = |staging: &Path| fs::create_dir(staging).cant("write in", &dir);
+        let shaping = Cell::new(Shaping::Over);
+        let make = |staging: &Path| fs::create_dir(staging).map(|()| shaping.set(Shaping::New)).cant("write in", &dir);
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
         let manifest = Staged::new(staging.join(MANIFEST), state.id);
         let layout = Layout { sink: state.id, dir, staging };
@@ -82,7 +100,9 @@ impl Tree {
             bodies: BTreeMap::new(),
             current,
             files_since_pause: 0,
-            blanks: None,
+            batch: Batch::default(),
+            batch_end: Place::default(),
+            shaping: shaping.get(),
         })
     }
 
@@ -94,6 +114,9 @@ impl Tree {
     fn holds(&mut self, root: &Root, acknowledged: &SinkState, to: &SinkState) -> Result<bool> {
         offshoot_os::create_dir(&self.layout.staging).cant("write in", &self.layout.dir)?;
         self.manifest.open(root, true)?;
+        self.shaping = if self.shaping == Shaping::New { Shaping::Possible } else { Shaping::Over };
+        self.catch_up(root)?;
+        shape::flatten(&self.layout.staging, self.manifest.file()?)?;
         self.manifest.assume(acknowledged.log)?;
         if self.verified.log.len < acknowledged.log.len || !self.manifest.holds(self.verified.log)? {
             (self.verified, self.is_next_wrong) = (place_of(acknowledged), false);
@@ -124,35 +147,42 @@ impl Tree {
         Ok(body.visit(root, |body| body.holds(prefix))? == Some(true))
     }
 
-    /// Opens a file's body, and drops what follows `len`.
-    fn open_file(&mut self, root: &Root, index: u64, header: &Bytes, len: u64) -> Result<()> {
-        let header = FileHeader::decode(header);
+    fn begin_file(&mut self, root: &Root, index: u64, encoded: &Bytes) -> Result<()> {
+        let header = FileHeader::decode(encoded);
         check_relative(&header.path).map_err(Fault::Failed)?;
         super::rolling::check_is_no_version(&header)?;
-        // Every record takes one, so that none is made after its record has been tidied.
-        let blank = self.take_blank(root, index);
+        if !shape::fits(&header) {
+            self.shaping = Shaping::Over;
+        }
+        self.files_since_pause += 1;
+        if self.files_since_pause <= BATCH_AFTER_FILES || !self.batch.begin_file(root, index, encoded, &header) {
+            return self.open_file(root, index, header, 0);
+        }
+        self.current = (header, PathBuf::new());
+        Ok(())
+    }
+
+    /// Opens a file's body, and drops what follows `len`.
+    fn open_file(&mut self, root: &Root, index: u64, header: FileHeader, len: u64) -> Result<()> {
         if is_staged(&header) {
             let body = self.body(index);
-            if let Some(blank) = blank {
-                body.adopt(blank);
-            } else if !body.create(root) {
+            if !body.create(root) {
                 body.open(root, true)?;
                 body.truncate(len)?;
             }
             // Some file systems have no modes to set.
-            let _ = set_file_mode(&body.path, header.mode & 0o777 | 0o600);
+            let _ = set_file_mode(&body.path, staged_mode(&header));
         }
         let path = self.layout.place(&header.path);
         self.current = (header, path);
         Ok(())
     }
 
-    fn take_blank(&mut self, root: &Root, index: u64) -> Option<fs::File> {
-        self.files_since_pause += 1;
-        if self.blanks.is_none() && self.files_since_pause.is_multiple_of(BLANKS_AFTER_FILES) {
-            self.blanks = Blanks::start(root, &self.layout, index);
-        }
-        self.blanks.as_mut()?.take(index)
+    /// Gives the batch's open file a body of its own.
+    fn take_from_batch(&mut self, root: &Root) -> Result<()> {
+        let Some(file) = self.batch.take_open() else { return Ok(()) };
+        self.open_file(root, file.index, self.current.0.clone(), 0)?;
+        self.write_body(file.index, &mut Prefix::default(), &file.body)
     }
 
     fn write_body(&mut self, index: u64, body: &mut Prefix, data: &[u8]) -> Result<()> {
@@ -195,14 +225,42 @@ impl Tree {
             self.bodies.pop_first();
         }
         let record = manifest::encode_record(header, body);
-        self.manifest.write(log.len, &record, &self.current.1)?;
         self.current = Default::default();
-        *log = log.then(&record);
-        (self.verified, self.is_next_wrong) = (Place { log: *log, files: index + 1 }, false);
+        let end = Place { log: log.then(&record), files: index + 1 };
+        if self.batch.end_file(&record) {
+            self.batch_end = end;
+        } else {
+            self.write_records(&record, end)?;
+        }
+        *log = end.log;
         Ok(())
     }
 
+    /// Call it once their bodies are staged.
+    fn write_records(&mut self, records: &[u8], end: Place) -> Result<()> {
+        self.manifest.write(end.log.len - records.len() as u64, records, &self.layout.dir)?;
+        (self.verified, self.is_next_wrong) = (end, false);
+        Ok(())
+    }
+
+    /// Says whether one rename will publish all of it.
+    fn prepare_shape(&mut self, root: &Root, to: &SinkState, syncs: &mut Syncs) -> Result<bool> {
+        let is_whole = self.shaping == Shaping::Begun && to.complete && self.verified.log == to.log;
+        if !(is_whole && self.manifest.open(root, false)? && self.manifest.holds(to.log)?) {
+            return Ok(false);
+        }
+        note_folder(root, &self.layout.dir)?;
+        Addition::note_if_missing(root, &self.layout.dir, self.layout.sink)?;
+        let is_ready =
+            self.manifest.protected() == 0 && shape::prepare(root, &self.layout, &self.manifest, to.log.len, syncs)?;
+        self.shaping = if is_ready { Shaping::Prepared } else { Shaping::Over };
+        Ok(is_ready)
+    }
+
     fn check(&mut self, root: &Root, from: &SinkState, to: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        if self.prepare_shape(root, to, syncs)? {
+            return Ok(());
+        }
         let is_held = self.holds(root, from, to)?;
         if to.complete && self.manifest.protected() > to.log.len {
             return diverged(self.layout.dir.display());
@@ -269,7 +327,7 @@ impl Stager for Tree {
         (self.verified, self.is_next_wrong) = (place_of(to), false);
         self.bodies.split_off(&(self.verified.files + 1));
         match &to.open_file {
-            Some((header, body)) => self.open_file(root, self.verified.files, header, body.len)?,
+            Some((header, body)) => self.open_file(root, self.verified.files, FileHeader::decode(header), body.len)?,
             // No record leads to the bodies after this one, so no state can count on them either.
             None => drop(self.body(self.verified.files).visit(root, |body| body.truncate(0))?),
         }
@@ -280,13 +338,20 @@ impl Stager for Tree {
         let index = place_of(state).files;
         match (piece, &mut state.open_file) {
             (Piece::FileStart(header), None) => {
-                self.open_file(root, index, header, 0)?;
+                self.begin_file(root, index, header)?;
                 state.open_file = Some((header.clone(), Prefix::default()));
             }
-            (Piece::Data(data), Some((_, body))) => self.write_body(index, body, data)?,
+            (Piece::Data(data), Some((_, body))) if self.batch.add_bytes(data) => *body = body.then(data),
+            (Piece::Data(data), Some((_, body))) => {
+                self.take_from_batch(root)?;
+                self.write_body(index, body, data)?
+            }
             (Piece::FileEnd, Some((header, body))) => {
                 self.close_file(index, header, *body, &mut state.log)?;
                 state.open_file = None;
+                if self.batch.is_full() {
+                    self.catch_up(root)?;
+                }
             }
             _ => return out_of_order(),
         }
@@ -300,7 +365,26 @@ impl Stager for Tree {
         }
     }
 
+    fn has_unwritten_files(&self) -> bool {
+        self.batch.has_files()
+    }
+
+    fn catch_up(&mut self, root: &Root) -> Result<()> {
+        self.take_from_batch(root)?;
+        let Some(batch) = Some(std::mem::take(&mut self.batch)).filter(Batch::has_files) else { return Ok(()) };
+        if self.shaping == Shaping::Possible {
+            self.shaping = shape::trial(root, &self.layout).map_or(Shaping::Over, |_| Shaping::Begun);
+        }
+        let in_shape = self.shaping == Shaping::Begun;
+        let (records, went_well) = batch.write(root, &self.layout, in_shape)?;
+        if in_shape && !(went_well && watch_folder(&self.layout.staging)) {
+            self.shaping = Shaping::Over;
+        }
+        self.write_records(&records, self.batch_end)
+    }
+
     fn shrink(&mut self, root: &Root, acknowledged: &SinkState) {
+        (self.batch, self.shaping) = (Batch::default(), Shaping::Over);
         let (files, log_len) = (place_of(acknowledged).files, acknowledged.log.len);
         let cut = |manifest: &mut Staged| manifest.truncate(log_len).map(|()| manifest.protected() <= log_len);
         // A newer state folder may have acknowledged more.
@@ -308,6 +392,7 @@ impl Stager for Tree {
             return;
         }
         self.bodies.clear();
+        _ = shape::remove(&self.layout.staging);
         for index in files.. {
             let len = acknowledged.open_file.as_ref().filter(|_| index == files).map_or(0, |(_, body)| body.len);
             let mut body = Staged::new(self.layout.body(index), self.layout.owner(index));
@@ -319,7 +404,8 @@ impl Stager for Tree {
     }
 
     fn pause(&mut self) {
-        (self.files_since_pause, self.blanks) = (0, None);
+        self.files_since_pause = 0;
+        self.batch.leave_turn();
         self.bodies.values_mut().for_each(Staged::close);
         // An emptied map keeps a node, and thousands of trees may wait for one commit.
         if self.bodies.is_empty() {
@@ -367,6 +453,7 @@ impl Publisher for Tree {
         root.make_folder(&self.layout.dir)?;
         let repeats = Repeats::of(root, to)?;
         let checked = self.manifest.visit(root, |manifest| {
+            shape::flatten(&self.layout.staging, manifest.file()?)?;
             manifest.assume(from.log)?;
             let check = |index, record| {
                 if !repeats.contains(root, index)? {
@@ -383,6 +470,7 @@ impl Publisher for Tree {
         let (mut folders, mark) = (self.layout.folder_maker(), self.layout.staging.join(NAMING_MARK));
         let (reached, mark) = (NamingMark::read(&mark), NamingMark::at(&mark));
         let repeats = Repeats::of(root, to)?;
+        let is_shaped = std::mem::replace(&mut self.shaping, Shaping::Over) == Shaping::Prepared;
         let published = self.manifest.visit(root, |manifest| {
             manifest.assume(from.log)?;
             if !manifest.holds(to.log)? {
@@ -390,6 +478,13 @@ impl Publisher for Tree {
             }
             manifest.protect(root, to.log.len)?;
             syncs.content(&manifest.path);
+            if is_shaped {
+                mark.reach(place_of(to).files - 1);
+                if shape::publish(root, &self.layout, manifest, to.log.len, syncs)? {
+                    return Ok(true);
+                }
+                shape::flatten(&self.layout.staging, manifest.file()?)?;
+            }
             let mut publish =
                 |records: &[_]| self.layout.publish_all(root, (records, reached), (&mut folders, &mark), syncs);
             let mut records = Vec::new();

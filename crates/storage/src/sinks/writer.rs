@@ -54,6 +54,7 @@ pub fn start(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Tre
         was_saved: Cell::new(true),
         asked_at: 0,
         is_spare: kind == Kind::Stored && start.args.get(1) == Some(&Value::Int(1)),
+        has_unwritten_files: false,
         is_done: false,
     };
     if let Some(mut sink) = writer.sink.as_ref().map(|sink| sink.lock()) {
@@ -90,6 +91,7 @@ struct Writer {
     asked_at: u64,
     /// A copy that only saves work is made while the core knows that there is room, and never waits for any.
     is_spare: bool,
+    has_unwritten_files: bool,
     is_done: bool,
 }
 
@@ -149,7 +151,7 @@ impl Writer {
         sink.check_generation(self.generation)?;
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
         let logged_before = self.state.log.len;
-        sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
+        self.has_unwritten_files = sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
         drop(sink);
         if self.is_spare {
             root.folder.quota.excuse(self.state.id, self.state.log.len);
@@ -210,6 +212,10 @@ impl Treatment for Writer {
                 return self.take(Some(piece));
             }
             Input::End => self.take(None)?,
+            Input::Room if !self.state.complete => {
+                self.has_unwritten_files = false;
+                return self.sink.iter().try_for_each(|sink| sink.lock().catch_up(self.store.root()?, self.generation));
+            }
             Input::Room => {}
         }
         out.value(&Value::Int(self.tally.map_or(self.state.received.len, |tally| tally.bytes) as i64));
@@ -220,6 +226,10 @@ impl Treatment for Writer {
     fn on_abandoned(&self) -> Option<OnAbandoned> {
         let (store, id, generation) = (self.store.clone(), self.state.id, self.generation);
         (self.state.kind != Kind::Stored).then(|| Box::new(move || _ = Sinks::abandon(store, id, generation)) as _)
+    }
+
+    fn has_deferred_files(&self) -> Option<bool> {
+        self.has_unwritten_files.then_some(self.state.open_file.is_none())
     }
 
     fn saves_between_items(&self) -> bool {

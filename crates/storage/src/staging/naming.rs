@@ -25,6 +25,11 @@ impl NamingMark {
         _ = self.file.get_or_init(open).as_ref().map(|file| write_at(file, 0, &(index + 1).to_le_bytes()));
     }
 
+    /// Says that none has been named after all.
+    pub fn take_back(path: &Path) {
+        _ = File::options().write(true).truncate(true).open(path);
+    }
+
     /// How many files a root has begun to name.
     pub fn read(path: &Path) -> u64 {
         fs::read(path).ok().and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes)

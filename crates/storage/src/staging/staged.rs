@@ -164,14 +164,9 @@ impl Staged {
     /// Makes the file if it is missing, and says whether it did. It takes no lock, so another must cover it.
     pub fn create(&mut self, root: &Root) -> bool {
         let Ok(file) = File::create_new(&self.path) else { return false };
-        self.adopt(file);
-        self.protect(root, 0).is_ok()
-    }
-
-    /// Takes an empty file that has just been made at its path, without a lock.
-    pub fn adopt(&mut self, file: File) {
         self.close();
         (self.file, self.known, self.protected) = (Some(LockedFile(file, Purpose::Staging)), Checkpoints::default(), 0);
+        self.protect(root, 0).is_ok()
     }
 
     /// Closes a file whose checkpoints won't be used again.

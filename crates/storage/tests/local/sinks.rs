@@ -311,6 +311,20 @@ fn a_run_that_is_given_up_loses_its_staging_and_keeps_its_outputs() {
 }
 
 #[test]
+fn an_edit_in_any_part_of_a_large_staging_file_is_found() {
+    let body = random(1, (32 << 20) + 5);
+    for place in [None, Some(0), Some(20 << 20), Some(body.len() - 1)] {
+        let base = tempfile::tempdir().unwrap();
+        let root = Engine::create(base.path());
+        let mut running = root.start("write", 1, &["out"], None).unwrap();
+        running.feed(&data(&body)).unwrap();
+        let staged = std::fs::File::options().write(true).open(&staged_files(base.path())[0]).unwrap();
+        place.inspect(|&place| offshoot_os::write_at(&staged, place as u64, &[!body[place]]).unwrap());
+        assert_eq!(running.end().and_then(|state| root.commit(&state)).is_ok(), place.is_none());
+    }
+}
+
+#[test]
 fn a_staging_file_that_is_edited_in_place_is_not_acknowledged() {
     let body = random(1, 100_000);
     for (sink, pieces) in [("write", data(&body)), ("append", data(&body)), ("write_files", file("a", &body))] {

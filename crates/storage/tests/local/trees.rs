@@ -3,7 +3,9 @@
 use crate::harness::*;
 use offshoot_graph::FileKind::{File, Folder, Symlink};
 use offshoot_graph::{FileHeader, Piece};
+use offshoot_treatment::Input;
 use std::fs;
+use std::path::Path;
 use tempfile::tempdir;
 
 #[test]
@@ -67,7 +69,7 @@ fn a_tree_that_ends_in_the_middle_of_a_file_is_refused() {
     assert_fails(Engine::create(base.path()).save("write_files", 1, "out", torn), "out of order");
 }
 
-/// Large enough for blanks, with entries that have no body among its files.
+/// Large enough for batches, with entries that have no body among its files.
 fn large_tree(seed: u64) -> Vec<Vec<Piece>> {
     let item = |number: u64| match (format!("{number:04}"), number % 7) {
         (name, 0) => vec![FileHeader::link(name, "0001").to_piece(), Piece::FileEnd],
@@ -79,7 +81,7 @@ fn large_tree(seed: u64) -> Vec<Vec<Piece>> {
 }
 
 #[test]
-fn a_large_tree_resumes_over_the_bodies_and_blanks_of_a_lost_root() {
+fn a_large_tree_resumes_over_the_bodies_of_a_lost_root() {
     let (base, tree) = (tempdir().unwrap(), large_tree(0));
     let engine = Engine::create(base.path());
     let mut sink = engine.start("write_files", 1, &["out"], None).unwrap();
@@ -88,8 +90,9 @@ fn a_large_tree_resumes_over_the_bodies_and_blanks_of_a_lost_root() {
     sink.feed(&tree[300..400].concat()).unwrap();
     let saved = sink.state();
     sink.feed(&large_tree(5000)[400..700].concat()).unwrap();
+    sink.step(Input::Room, 1).unwrap();
     drop((sink, engine));
-    assert!(files_below(base.path()).iter().any(|path| path.ends_with("700")), "no blank was left");
+    assert!(files_below(base.path()).iter().any(|path| path.ends_with("699")), "no body was left");
 
     let (engine, _) = Engine::resume(base.path());
     let mut sink = engine.start("write_files", 1, &["out"], Some(&saved)).unwrap();
@@ -97,4 +100,127 @@ fn a_large_tree_resumes_over_the_bodies_and_blanks_of_a_lost_root() {
     engine.commit(&sink.end().unwrap()).unwrap();
     let reader = Engine::create_at(&base.path().join("reader"), base.path());
     assert!(reader.read("read_files", &["out/**"]).unwrap() == joined(tree.concat()));
+}
+
+/// It can be staged in its own shape. Some of its files are too large for a batch.
+fn plain_tree(seed: u64) -> Vec<Vec<Piece>> {
+    let item = |number: u64| {
+        let (name, len) =
+            (format!("{}/{number:03}", number / 100), if number.is_multiple_of(199) { 100_000 } else { 100 });
+        let (kind, mode) = [(Folder, 0o750), (File, 0o444), (File, 0o755), (File, 0o600)][number as usize % 4];
+        let mut header = FileHeader::new(name, kind, mode);
+        (header.layout.folder_modes, header.notes.folder_times) = (vec![Some(0o710)], vec![Some(1_000_000_000)]);
+        header.notes.time = Some(number as i64 * 1_000_000_000);
+        let body = (kind == File).then(|| Piece::Data(random(seed + number, len).into()));
+        [header.to_piece()].into_iter().chain(body).chain([Piece::FileEnd]).collect()
+    };
+    (0..800).map(item).collect()
+}
+
+fn is_in_shape(base: &Path) -> bool {
+    staged_files(base).iter().any(|path| path.iter().any(|name| name == "shape"))
+}
+
+/// The path, mode, time and content of everything in `out`.
+fn outline(base: &Path) -> Vec<impl PartialEq + use<>> {
+    let (out, mut all) = (base.join("out"), Vec::new());
+    let mut unseen = vec![out.clone()];
+    while let Some(path) = unseen.pop() {
+        let metadata = path.metadata().unwrap();
+        unseen.extend(path.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()));
+        let time = metadata.modified().ok().filter(|_| path != out);
+        all.push((
+            path.strip_prefix(base).unwrap().to_owned(),
+            offshoot_os::file_mode(&metadata),
+            time,
+            fs::read(&path).ok(),
+        ));
+    }
+    all.sort();
+    all
+}
+
+#[test]
+fn a_tree_in_its_own_shape_ends_as_it_would_file_by_file_whatever_comes_between() {
+    let (tree, flat) = (plain_tree(0), tempdir().unwrap());
+    fs::create_dir(flat.path().join("out")).unwrap();
+    Engine::create(flat.path()).save("write_files", 1, "out", &tree.concat()).unwrap();
+    let start = |engine: &Engine, state: Option<&[u8]>| engine.start("write_files", 1, &["out"], state).unwrap();
+    for between in ["nothing", "commit", "retry", "death", "repeat", "folder", "sibling", "refusal", "death after"] {
+        let base = tempdir().unwrap();
+        let (base, mut engine) = (base.path(), Engine::create(base.path()));
+        let mut sink = start(&engine, None);
+        sink.feed(&tree[..500].concat()).unwrap();
+        let saved = sink.state();
+        sink.feed(&tree[500][..1]).unwrap();
+        let has_shapes = cfg!(target_os = "linux") && offshoot_os::DiskWatch::begin(base).is_some();
+        assert_eq!(is_in_shape(base), has_shapes);
+        sink.feed(&tree[500][1..]).unwrap();
+        match between {
+            "commit" => engine.commit(&saved).unwrap(),
+            "repeat" => [3, 301].iter().for_each(|again| sink.feed(&tree[*again]).unwrap()),
+            "folder" => fs::create_dir(base.join("out")).unwrap(),
+            "retry" | "death" => {
+                sink.feed(&[plain_tree(7)[501..].concat(), file("other", b"attempt")].concat()).unwrap();
+                sink.end().unwrap();
+                if between == "death" {
+                    drop((sink, engine));
+                    engine = Engine::resume(base).0;
+                }
+                sink = start(&engine, Some(&saved));
+                sink.feed(&tree[500]).unwrap();
+            }
+            _ => {}
+        }
+        sink.feed(&tree[501..].concat()).unwrap();
+        let whole = sink.end().unwrap();
+        let journal_len = fs::read(base.join("state/journal")).unwrap().len();
+        match between {
+            "sibling" => {
+                let other = engine.stage("write", 2, "out/sibling", &data(b"x")).unwrap();
+                engine.store.commit(b"both", &[&whole, &other]).unwrap();
+                fs::remove_file(base.join("out/sibling")).unwrap();
+            }
+            "refusal" => {
+                let other = engine.stage("write", 2, "refused", &data(b"x")).unwrap();
+                fs::create_dir(base.join("refused")).unwrap();
+                assert_fails(engine.store.commit(b"both", &[&whole, &other]), "a folder");
+                assert!(!has_shapes || !base.join("out").exists());
+                drop((sink, engine));
+                let engine = Engine::resume(base).0;
+                engine.commit(&start(&engine, Some(&whole)).state()).unwrap();
+            }
+            "death after" => {
+                let manifest = staged_files(base).into_iter().find(|path| path.ends_with("manifest")).unwrap();
+                let (staging, records) = (manifest.parent().unwrap(), fs::read(&manifest).unwrap());
+                engine.commit(&whole).unwrap();
+                drop((sink, engine));
+                let journal = fs::read(base.join("state/journal")).unwrap();
+                for was_renamed in [true, !has_shapes] {
+                    fs::write(base.join("state/journal"), &journal).unwrap();
+                    cut_journal_after_record(&base.join("state"), journal_len);
+                    fs::create_dir_all(staging).and_then(|()| fs::write(&manifest, &records)).unwrap();
+                    if !was_renamed {
+                        fs::write(staging.join("named"), 800u64.to_le_bytes()).unwrap();
+                        fs::rename(base.join("out"), staging.join("shape")).unwrap();
+                    }
+                    Engine::resume(base);
+                    assert!(outline(base) == outline(flat.path()), "{was_renamed}");
+                }
+            }
+            _ => engine.commit(&whole).unwrap(),
+        }
+        assert!(outline(base) == outline(flat.path()), "with {between}");
+        assert!(!is_in_shape(base), "with {between}");
+    }
+}
+
+#[test]
+fn a_file_that_is_edited_in_a_batch_or_a_shape_is_not_acknowledged() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let whole = engine.stage("write_files", 1, "out", &plain_tree(0).concat()).unwrap();
+    fs::write(staged_files(base.path()).iter().find(|path| path.ends_with("702")).unwrap(), [0; 100]).unwrap();
+    assert_fails(engine.commit(&whole), "has been changed or removed");
+    assert!(files_below(base.path()).iter().all(|path| !path.starts_with(base.path().join("out"))));
 }
