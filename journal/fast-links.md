@@ -114,7 +114,7 @@ The thread that stages took 32 µs a file on a busy machine, of which 12 went to
 | Option | 30,000 files there and back in memory, five runs each | Kept |
 |---|---:|---|
 | None | 1.84 (1.91) | |
-| Another thread makes the next files, empty: `sinks/blanks.rs` | 1.70 (1.77) | Yes |
+| Another thread makes the next files, empty | 1.70 (1.77) | Until [batches](staging-in-shape.md) |
 | And another walks the command's folder ahead of its reader | 1.70 (1.74) | No. Commit c1ee9593 has it |
 | Other threads write the bodies too | Not built: a saved state would describe bytes that may yet fail to be written | |
 | `tar` | 1.33 (1.41) | |

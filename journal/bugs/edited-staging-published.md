@@ -8,4 +8,4 @@ Status: fixed
 - **Cause:** What a writer had itself written was never read back.
 - **Fix:** A commit reads back what it acknowledges, and a `write` its whole file at the end.
 - **Test:** `a_staging_file_that_is_edited_in_place_is_not_acknowledged` (crates/storage/tests/local/sinks.rs).
-- **Cost:** Each staged byte is read once more, while other commits wait. Not measured.
+- **Cost:** Each staged byte is read once more, while other commits wait. See [the figures](../staging-in-shape.md).

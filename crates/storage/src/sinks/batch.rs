@@ -24,6 +24,8 @@ const BATCH_BYTES_MAX: usize = 2 << 20;
 const FILE_OVERHEAD_BYTES: usize = 512;
 /// So many files are worth a thread.
 const SHARE_FILES_MIN: usize = 48;
+/// More would mostly spin, since a folder takes one new name at a time.
+const THREADS_MAX: usize = 4;
 
 /// One sink of a run fills a batch at a time, which bounds their memory.
 pub type BatchTurn = Weak<()>;
@@ -38,7 +40,7 @@ pub struct SmallFile {
 pub struct Batch {
     files: Vec<SmallFile>,
     /// One that has started and not ended.
-    open: Option<SmallFile>,
+    open: Option<Box<SmallFile>>,
     /// What the manifest lacks: the records from the first of `files` on.
     records: Vec<u8>,
     bytes: usize,
@@ -55,7 +57,7 @@ impl Batch {
         self.bytes += FILE_OVERHEAD_BYTES + encoded_header.len();
         // A slice would keep all that came with it in memory.
         let header = FileHeader::decode(&Bytes::copy_from_slice(encoded_header));
-        self.open = Some(SmallFile { index, header, body: Vec::new() });
+        self.open = Some(Box::new(SmallFile { index, header, body: Vec::new() }));
         true
     }
 
@@ -85,12 +87,12 @@ impl Batch {
 
     /// Gives its open file back, to be staged by itself.
     pub fn take_open(&mut self) -> Option<SmallFile> {
-        self.open.take()
+        self.open.take().map(|open| *open)
     }
 
     /// Says whether it has taken the record, which it does for any file that follows one of its own.
     pub fn end_file(&mut self, record: &[u8]) -> bool {
-        self.files.extend(self.open.take());
+        self.files.extend(self.open.take().map(|open| *open));
         if self.has_files() {
             self.records.extend_from_slice(record);
             self.bytes += record.len();
@@ -121,7 +123,8 @@ impl Batch {
             .map(|()| !in_shape)
         };
         let write_share = |share: &[SmallFile]| share.iter().try_fold(true, |all, file| Ok(write(file)? && all));
-        Ok((self.records, map_shares(&self.files, SHARE_FILES_MIN, write_share)?.into_iter().all(|it| it)))
+        let share_files = self.files.len().div_ceil(THREADS_MAX).max(SHARE_FILES_MIN);
+        Ok((self.records, map_shares(&self.files, share_files, write_share)?.into_iter().all(|it| it)))
     }
 }
 

@@ -90,3 +90,16 @@ fn a_virtual_environment_works_on_other_engines() {
             && folder.text("out/test_a.py/report.txt").ends_with("OK\n")
     );
 }
+
+#[test]
+fn a_large_kept_tree_is_saved_as_it_was_made() {
+    let folder = Folder::new();
+    let make = "mkdir a b; seq 300000 | split -a 3 -l 500 - a/; seq 40000 > a/amm; : > a/ann; cp a/* b";
+    let extras = "truncate -s 5M b/aqq; ln b/arr b/hard; ln -s arr b/soft";
+    shell(&folder, &format!("mkdir -p made/plain made/mixed; cd made/plain; {make}; cd ../mixed; {make}; {extras}"));
+    let save = |name, script| format!(r#"sh("{script}", keep: ["**"]).files | write_files("out/{name}")"#);
+    folder
+        .start_body(&[save("plain", make.into()), save("mixed", format!("{make}; {extras}"))].join("\n"), "")
+        .succeeds();
+    assert_eq!(shell(&folder, "diff -r --no-dereference made out; [ out/mixed/b/hard -ef out/mixed/b/arr ]"), "");
+}
