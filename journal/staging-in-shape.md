@@ -14,7 +14,8 @@ A commit read each finished `write` again on its one thread, to find edits of th
 | Read behind the writer | It misses edits while the output waits for tests, which was the bug |
 | Parts of 16 MiB on up to 16 threads, with their CRCs joined | Chosen. It is the same check, at the same moment |
 
-`tree` went from 0.91 GB/s (0.65) to 1.13 (1.10), at 17 CPU-s/GB either way. The target of 1.5 is missed. What is left is in the hops.
+`tree` went from 0.91 GB/s (0.65) to 1.13 (1.10), at 17 CPU-s/GB either way. A second sitting had 0.93 (0.65) and 1.14 (0.46, while
+the host withheld processors). The target of 1.5 is missed. What is left is in the hops.
 
 ## Small files
 
@@ -37,13 +38,14 @@ file system, so threads can't help them. The staging thread took 710 ms, and the
 | From then until the acknowledgement: batches and the shape | 0.77 | 0.25 |
 | The whole run | 1.90 (2.01) | 1.26 (1.37) |
 
-That is 24,000 files a second against 16,000, and half the target. The changes weren't timed one by one.
+That sitting had eight threads for a batch. With four, and that scratch folder, `command-files` gives 23,500 files a second (21,600) in
+6.6 CPU-s, against 15,300 (14,400) in 7.5. That is half the target. The changes weren't timed one by one.
 
 ## What is left
 
 - The way in takes 0.5 s. Each file is written to the host's store, and then copied.
-- `read_files | write_files` gains nothing: 1.7 s against 1.8. It is acknowledged as it goes, so it is renamed file by file.
+- `read_files | write_files` gains little: 1.63 s against 1.87. With eight threads it took a fifth more processor time. It is acknowledged as it goes, so it is renamed file by file.
 - A tree with a link, a sparse file or a read-only folder is flattened. One rename would show its later files before those.
-- With the scratch folder on a disk that is mounted with `discard`, the run takes 6 s before and after. Most of that seems to be the removal of the
+- With the scratch folder on a disk that is mounted with `discard`, the run took 6 s before and after, when trees were removed by one thread. Most of that seems to be the removal of the
   command's copies: the store's sync beside the command gives them blocks, and each removal then waits for the disk. Syncing before
   the copy would avoid that, but would hold every first command up for the whole disk's writes.
