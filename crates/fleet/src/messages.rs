@@ -73,6 +73,8 @@ pub enum Order {
     Release { engine: EngineId, unused: bool, silent: bool },
     /// It has reached the root, so its machine works.
     Arrived { engine: EngineId },
+    /// It is a pool's second or later engine, which can be given back between items.
+    Offer { engine: EngineId },
     /// It has gone silent or been lost, so the run's next engines had better be on other machines.
     Shun { engine: EngineId },
     /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.
@@ -103,6 +105,8 @@ pub enum Notice {
         among: Needs,
         /// Those of the run's own that hold what it lacks, if not all `among` these do. It is said again when they change.
         holders: Option<BTreeSet<EngineId>>,
+        /// A run of its team with a higher priority has several of the places, so the wait doesn't count toward the deadline.
+        is_outranked: bool,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused { engine: EngineId, reason: String, permanent: bool },
@@ -115,6 +119,8 @@ pub enum Notice {
     /// Another run needs room. The run gives back its idle engines `among` these or, if there are none, one whose
     /// priority is at most `up_to`.
     Reclaim { among: Needs, up_to: Priority },
+    /// Other runs wait. As their items end, these offered engines go until `keep` are left. It replaces the last such.
+    GiveWay { engines: BTreeSet<EngineId>, keep: usize },
     /// These engines of the run hold the only room for an essential one, and would fit elsewhere.
     InTheWay { engines: Vec<EngineId> },
 }
@@ -128,6 +134,8 @@ pub enum Decision {
     Assign { want: u64, engine: EngineId },
     /// Give it back for capacity: treat it as lost, free of charge, and call `lost`.
     Evict { engine: EngineId },
+    /// Tell `parent` its part of a [`Notice::GiveWay`].
+    GiveWay { parent: EngineId, engines: BTreeSet<EngineId>, keep: usize },
     /// Its subgraph has nothing to do for a long while. Call `finished`, and have its parent ask again.
     Postpone { engine: EngineId },
     /// Have its parent take its output into the spool, so that it can end and free its place.

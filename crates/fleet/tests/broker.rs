@@ -38,7 +38,13 @@ impl Story {
     fn queue(&mut self, want: Want) {
         let engine = self.want(want);
         assert_eq!(
-            self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders: None }),
+            self.notice(Notice::Queued {
+                engine,
+                reason: "full".into(),
+                among: Needs::default(),
+                holders: None,
+                is_outranked: false
+            }),
             []
         );
     }
@@ -290,7 +296,16 @@ impl Story {
     /// Hosts have no room for it, and these engines of the run hold some of what it lacks.
     fn queue_behind(&mut self, want: Want, holders: &[u64]) {
         let (engine, holders) = (self.want(want), Some(holders.iter().copied().collect()));
-        assert_eq!(self.notice(Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders }), []);
+        assert_eq!(
+            self.notice(Notice::Queued {
+                engine,
+                reason: "full".into(),
+                among: Needs::default(),
+                holders,
+                is_outranked: false
+            }),
+            []
+        );
     }
 }
 
@@ -335,7 +350,7 @@ fn a_small_step_passes_a_large_one_until_it_has_had_to_give_way() {
     };
     let held_by = |holders: &[u64]| {
         let holders = Some(holders.iter().copied().collect());
-        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders }
+        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders, is_outranked: false }
     };
     story.notice(held_by(&[]));
     let engine = story.place(with_cores(1, step(2)));

@@ -191,7 +191,7 @@ impl Task {
 
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
-        let spared = |(&engine, &(_, machine))| HeldEngine { engine, needs: Default::default(), machine, spared: true };
+        let spared = |(&engine, &(_, machine))| HeldEngine { engine, machine, spared: true, ..Default::default() };
         let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
@@ -216,7 +216,7 @@ impl Task {
                 Some(Order::Start { engine, .. }) => {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
-                Some(Order::Release { .. } | Order::Dormancy(_)) => _ = self.request(order),
+                Some(Order::Release { .. } | Order::Offer { .. } | Order::Dormancy(_)) => _ = self.request(order),
                 Some(Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. }) => {}
                 None => return false,
             }
@@ -273,7 +273,7 @@ impl Task {
                             writer.send(&[Request::Noted { engine }]).await?;
                         }
                         Reply::Woken { engine, machine, needs } => if self.calls.remove(&engine).is_some() {
-                            let held = HeldEngine { engine, needs, machine: Some(machine), spared: false };
+                            let held = HeldEngine { engine, needs, machine: Some(machine), ..Default::default() };
                             self.engines.insert(engine, held);
                             writer.send(&[Request::Noted { engine }]).await?;
                         },
@@ -301,7 +301,7 @@ impl Task {
                 Request::Prioritize { engine, priority }
             }
             Some(Order::Start { engine, needs, priority }) => {
-                self.engines.insert(engine, HeldEngine { engine, needs: needs.clone(), machine: None, spared: false });
+                self.engines.insert(engine, HeldEngine { engine, needs: needs.clone(), ..Default::default() });
                 Request::Start { engine, needs, priority }
             }
             Some(Order::Release { engine, unused, silent }) => {
@@ -313,6 +313,10 @@ impl Task {
                 }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
+            Some(Order::Offer { engine }) => {
+                self.engines.get_mut(&engine)?.offered = true;
+                self.welcome.offers.then_some(Request::Offer { engine })?
+            }
             Some(Order::Shun { engine }) => self.welcome.shuns.then_some(Request::Shun { engine })?,
             Some(Order::Unmet { engines }) => Request::Unmet { engines },
             Some(Order::Dormancy(order)) => self.follow(order).filter(|_| self.welcome.dormancy)?,

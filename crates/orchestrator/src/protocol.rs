@@ -86,13 +86,16 @@ pub struct Hello {
     pub engines: Vec<HeldEngine>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HeldEngine {
     pub engine: EngineId,
     pub needs: Needs,
     /// As [`Reply::Machine`] gave it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<Key>,
+    /// As after [`Request::Offer`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub offered: bool,
     /// It has been released by [`Request::Spare`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub spared: bool,
@@ -129,6 +132,10 @@ pub enum Request {
     },
     /// As [`offshoot_fleet::Order::Shun`]. It is sent only if the welcome has `shuns`.
     Shun {
+        engine: EngineId,
+    },
+    /// As [`offshoot_fleet::Order::Offer`]. It is sent only if the welcome has `offers`.
+    Offer {
         engine: EngineId,
     },
     /// Releases the engine, but lets its process lie dormant. This and the next two are sent only if the welcome has
@@ -174,6 +181,7 @@ pub struct Welcome {
     pub images: ImageUse,
     pub dormancy: bool,
     pub shuns: bool,
+    pub offers: bool,
 }
 
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
@@ -194,6 +202,8 @@ pub enum Reply {
         among: Needs,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         holders: Option<BTreeSet<EngineId>>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        outranked: bool,
     },
     Refused {
         engine: EngineId,
@@ -211,6 +221,11 @@ pub enum Reply {
         #[serde(default)]
         among: Needs,
         up_to: Priority,
+    },
+    /// Only to a run that has offered engines.
+    GiveWay {
+        engines: BTreeSet<EngineId>,
+        keep: usize,
     },
     InTheWay {
         engines: Vec<EngineId>,
@@ -232,17 +247,25 @@ pub enum Reply {
 
 impl Reply {
     /// For all but a run.
-    pub(crate) const PLAIN_WELCOME: Self =
-        Self::Welcome(Welcome { wants_news: false, images: ImageUse::Opaque, dormancy: false, shuns: false });
+    pub(crate) const PLAIN_WELCOME: Self = Self::Welcome(Welcome {
+        wants_news: false,
+        images: ImageUse::Opaque,
+        dormancy: false,
+        shuns: false,
+        offers: false,
+    });
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
         use offshoot_fleet::Notice;
         Some(match self {
             Self::Accepted { engine } => Notice::Accepted { engine },
-            Self::Queued { engine, reason, among, holders } => Notice::Queued { engine, reason, among, holders },
+            Self::Queued { engine, reason, among, holders, outranked } => {
+                Notice::Queued { engine, reason, among, holders, is_outranked: outranked }
+            }
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
+            Self::GiveWay { engines, keep } => Notice::GiveWay { engines, keep },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
             Self::Welcome(_)
             | Self::Machine { .. }

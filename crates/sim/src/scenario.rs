@@ -364,6 +364,8 @@ pub struct Weather {
     pub page_loss_percent: u64,
     pub disk_full_percent: u64,
     pub capacity: Option<u64>,
+    /// Whether other runs ask for the engines of pools.
+    pub has_rivals: bool,
     pub spool_bytes: Option<u64>,
     pub attempts: Option<u32>,
     pub deadline: Option<Duration>,
@@ -397,6 +399,7 @@ impl Weather {
             page_loss_percent: lasts(Hazard::PageLoss, 1..=30).unwrap_or(0),
             disk_full_percent: lasts(Hazard::DiskFull, 1..=100).unwrap_or(0),
             capacity,
+            has_rivals: capacity.is_some(),
             spool_bytes: lasts(Hazard::SmallSpool, chunk..=chunk * 200),
             attempts: lasts(Hazard::FewAttempts, 1..=3).map(|attempts| attempts as u32),
             deadline: short_of_engines.then(|| lease * dice.range(4..=10) as u32),

@@ -165,6 +165,11 @@ impl Coordinator {
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
             Decision::Evict { engine } => self.evict(engine),
+            Decision::GiveWay { parent, engines, keep } => {
+                if let Some(to) = self.members.get(&parent).map(|member| member.peer) {
+                    self.tell(to, FromRoot::GiveWay { engines, keep });
+                }
+            }
             Decision::Advise(advice) => self.outbox.act(Action::Advise(advice)),
             Decision::Postpone { engine } => self.postpone(engine),
             Decision::Unload { engine } => self.tell_parent(engine, FromRoot::Unload { engine }),

@@ -229,6 +229,7 @@ impl Execution {
             FromRoot::Expectant { engine } => self.placement.excuse_child(engine),
             FromRoot::Unload { engine } => self.unload(engine),
             FromRoot::KeepInputs { engine } => self.keep_inputs(engine),
+            FromRoot::GiveWay { engines, keep } => self.placement.on_give_way(engines, keep),
             FromRoot::GiveBack { engine } => self.placement.give_back(engine),
             FromRoot::Claimed { id } => self.on_claimed(id),
             FromRoot::ClaimAgain { id } => self.on_claim_again(id),

@@ -240,6 +240,7 @@ impl Placement {
         let open = lanes.find(|(engine, _, lane)| {
             let last = lane[lane.len() - 1];
             is_open(&pool.members[engine])
+                && !self.giving_way.is_asked_for(*engine)
                 && self.shares_lane(last)
                 && !self.is_early(last)
                 && (hand_off.subgraph.leaders.is_empty() || !self.hand_offs[lane[0]].subgraph.is_unending)
@@ -285,7 +286,7 @@ impl Placement {
         }
     }
 
-    fn consider_recall(&mut self, id: HandOffId) {
+    pub(super) fn consider_recall(&mut self, id: HandOffId) {
         if self.hand_offs[id].recall == Recall::No {
             self.set_recall(id, Recall::Asked);
             self.events.push_back(Event::MayRecall(id));

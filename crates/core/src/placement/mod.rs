@@ -6,6 +6,7 @@
 //! root. To its owner the subgraph is a *hand-off*, and to its delegate a *guest*. Each *attempt* at it has a number.
 
 mod admission;
+mod giving_way;
 mod guests;
 mod hand_offs;
 mod holders;
@@ -158,6 +159,7 @@ pub(crate) struct Placement {
     /// When its notice ends.
     stop_at: Time,
     service: holders::Service,
+    giving_way: giving_way::GivingWay,
 }
 
 impl Placement {
@@ -191,6 +193,7 @@ impl Placement {
             leaving: false,
             stop_at: Time::MAX,
             service: holders::Service::Working,
+            giving_way: Default::default(),
         }
     }
 

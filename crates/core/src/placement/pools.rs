@@ -388,6 +388,7 @@ impl Placement {
         let Some(pool) = self.pools.get_mut(id) else { return };
         pool.is_due = false;
         self.review_reserves(id);
+        self.give_way(id);
         self.ask_for_runners(id);
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);

@@ -98,10 +98,10 @@ impl Placement {
         }
     }
 
-    /// One that has a GPU hands over what it holds at once.
+    /// One that has a GPU, or gives way to another run, hands over what it holds at once.
     pub(super) fn release_member(&mut self, id: PoolId, engine: EngineId) {
         self.release_child(engine);
-        if self.pools[id].usage.needs.has_gpus() {
+        if self.giving_way.note_released(engine) || self.pools[id].usage.needs.has_gpus() {
             self.recall_from_member(engine);
         }
     }

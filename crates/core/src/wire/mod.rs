@@ -769,6 +769,11 @@ pub(crate) enum FromRoot {
     GiveBack {
         engine: EngineId,
     },
+    /// Another run waits. As their items end, let these children go until `keep` are left.
+    GiveWay {
+        engines: std::collections::BTreeSet<EngineId>,
+        keep: usize,
+    },
     /// The command's token is spent for good. Only the first to spend it `may_thaw`.
     Spent {
         id: u64,

@@ -9,6 +9,7 @@ mod allocations;
 mod backlogs;
 mod clock;
 mod deadline;
+mod giving_way;
 mod jam;
 mod pace;
 mod scarcity;
@@ -251,8 +252,8 @@ impl Broker {
                 self.on_runner_gone(engine);
             }
             Notice::Accepted { engine } => self.accepted(engine),
-            Notice::Queued { engine, reason, among, holders } => {
-                self.queued(engine, Shortage { reason, among, holders })
+            Notice::Queued { engine, reason, among, holders, is_outranked } => {
+                self.queued(engine, Shortage { reason, among, holders, is_outranked })
             }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
             Notice::Exited { engine, reason, .. } => match self.stock.get(engine).map(|record| record.stage) {
@@ -266,6 +267,7 @@ impl Broker {
                 }
             },
             Notice::Reclaim { among, up_to } => self.reclaim(among, up_to),
+            Notice::GiveWay { engines, keep } => self.give_way(&engines, keep),
             Notice::InTheWay { engines } => self.step_aside(&engines),
         }
     }
@@ -401,6 +403,7 @@ impl Broker {
         }
         self.stock.advance(self.now, engine, Stage::Working);
         self.stock.decisions.push_back(Decision::Assign { want, engine });
+        self.offer_if_optional(engine);
         self.stop_waking_for(want);
         true
     }

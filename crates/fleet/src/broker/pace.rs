@@ -4,8 +4,8 @@ use std::time::Duration;
 
 /// Unanswered requests at first. Each acceptance adds one, so any number is reached in a few round trips.
 const WINDOW_MAX: usize = 512;
-/// Enough queued requests to take places as fast as they come free, one after another.
-const QUEUED_WINDOW: usize = 4;
+/// Enough queued requests to take places as fast as they come free, which a pool's may do together.
+const QUEUED_WINDOW: usize = 32;
 /// Failures in a row that are retried at once. Most refusals are chance, and waiting would add to the run.
 const FREE_RETRIES: u32 = 3;
 const REFUSAL_PAUSE_MIN: Duration = Duration::from_millis(5);

@@ -37,6 +37,8 @@ const BRIEF_ITEMS_MAX: u32 = 10;
 pub(super) struct Scarcity {
     /// Until the caller reports them lost.
     pub evicted: BTreeSet<EngineId>,
+    /// Those that were last told to let engines go between items.
+    pub asked_parents: BTreeSet<EngineId>,
     /// The essential subgraphs that have been evicted since no kind was short.
     gave_way: BTreeSet<String>,
     /// Until when the engines among each key are scarce.

@@ -51,6 +51,7 @@ pub(super) struct Shortage {
     pub among: Needs,
     /// As in [`crate::Notice::Queued`].
     pub holders: Option<BTreeSet<EngineId>>,
+    pub is_outranked: bool,
 }
 
 impl Shortage {

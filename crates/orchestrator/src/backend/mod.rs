@@ -146,6 +146,11 @@ pub trait Backend {
         None
     }
 
+    /// The engines of which any one's end would make room for `needs`, if it lacks that and places differ.
+    fn each_would_make_room(&self, _needs: &Needs) -> Option<BTreeSet<Key>> {
+        None
+    }
+
     /// Engines of this run that could run elsewhere, and whose going would make room for `needs`.
     fn in_the_way(&mut self, _session: Session, _needs: &Needs) -> Vec<Key> {
         Vec::new()
@@ -171,6 +176,10 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn holders(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         (**self).holders(needs)
+    }
+
+    fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        (**self).each_would_make_room(needs)
     }
 
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {

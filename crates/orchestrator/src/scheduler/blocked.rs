@@ -12,8 +12,8 @@ pub(super) struct Blockage {
     pub among: Needs,
     /// A quota or the capacity, to which all engines `among` these count alike.
     is_limit: bool,
-    /// The holders that each waiting run was last told of.
-    told: BTreeMap<Session, Option<BTreeSet<EngineId>>>,
+    /// The holders that each waiting run was last told of, and whether it was outranked.
+    told: BTreeMap<Session, (Option<BTreeSet<EngineId>>, bool)>,
 }
 
 impl<B: Backend> Scheduler<B> {
@@ -34,6 +34,10 @@ impl<B: Backend> Scheduler<B> {
         let Some(queue) = self.queues.get_mut(needs) else { return };
         let Some(Blockage { reason, among, is_limit, told }) = &mut queue.blocked_by else { return };
         let machines = if *is_limit { None } else { self.backend.holders(needs) };
+        let mut highest = BTreeMap::new();
+        for run in self.runs.values().filter(|run| !self.prioritized.is_empty() && run.held_among(among) > 1) {
+            highest.entry(&run.team).and_modify(|it| *it = run.priority.max(*it)).or_insert(run.priority);
+        }
         let (mut before, unanswered) = (std::mem::take(told), BTreeSet::from_iter(queue.unanswered.drain(..)));
         for session in queue.teams.values().flatten().map(|rank| rank.key.session) {
             let (run, key) = (&self.runs[&session], |engine| Key { session, engine });
@@ -41,12 +45,13 @@ impl<B: Backend> Scheduler<B> {
             let holders: Option<BTreeSet<_>> = machines.as_ref().map(|machines| {
                 run.engines.keys().copied().filter(|&engine| machines.contains(&machine(engine))).collect()
             });
-            let has_changed = before.remove(&session).as_ref() != Some(&holders);
+            let outranked = highest.get(&run.team).is_some_and(|&priority| priority > run.priority);
+            let has_changed = before.remove(&session).is_none_or(|told| (&told.0, told.1) != (&holders, outranked));
             for engine in run.waiting_for(needs).filter(|&engine| has_changed || unanswered.contains(&key(engine))) {
                 let (reason, among, holders) = (reason.clone(), among.clone(), holders.clone());
-                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders }));
+                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders, outranked }));
             }
-            told.insert(session, holders);
+            told.insert(session, (holders, outranked));
         }
     }
 }

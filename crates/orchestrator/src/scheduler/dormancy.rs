@@ -163,7 +163,9 @@ impl<B: Backend> Scheduler<B> {
         self.dormancy.runners.remove(&key);
         let engine = self.edit(key.session, |run| run.engines.remove(&key.engine)).flatten().expect("it was found");
         let machine = self.stock.rename(key, call, engine.needs.clone());
-        self.edit(call.session, |run| run.engines.insert(call.engine, Engine { granted_at: None, ..engine }));
+        self.edit(call.session, |run| {
+            run.engines.insert(call.engine, Engine { granted_at: None, is_offered: false, ..engine })
+        });
         self.forget_if_closed(key.session);
         self.post(call, runner, machine);
     }

@@ -2,13 +2,15 @@
 //!
 //! Essential requests go first. Among requests that are as urgent, the team that holds the fewest engines is served
 //! ([`teams`]). Within it, essential ones go to the oldest run, so that it can gather what it needs to finish, and others
-//! to the run that holds the fewest engines. [`reclaim`] takes engines back when that isn't enough.
+//! by priority, to the shorter run, and to the one that holds the fewest engines. [`sharing`] has pools free places between
+//! items, and [`reclaim`] takes engines back from runs that are in each other's way.
 
 mod blocked;
 mod dormancy;
 mod limits;
 mod reclaim;
 mod run;
+mod sharing;
 mod stock;
 mod teams;
 
@@ -61,6 +63,7 @@ pub struct Scheduler<B> {
     /// Without one, no engine lies dormant.
     pub dormitory: Option<Dormitory>,
     dormancy: Dormancy,
+    sharing: sharing::Sharing,
     /// The runners that are giving way.
     evicted: Vec<Key>,
     delay: Range<f64>,
@@ -106,6 +109,7 @@ impl<B: Backend> Scheduler<B> {
             gathering_time: Duration::ZERO,
             dormitory: None,
             dormancy: Dormancy::default(),
+            sharing: sharing::Sharing::default(),
             evicted: Vec::new(),
             delay: options.delay.clone(),
             refuse: options.refuse,
@@ -180,6 +184,7 @@ impl<B: Backend> Scheduler<B> {
         }
         self.stock.advance(now);
         self.disconnect(now, session);
+        self.sharing.note_reconnection(session);
         let run = self.runs.entry(session).or_default();
         if let Some(since) = run.absent_since.take() {
             self.absent.remove(&(since, session));
@@ -199,7 +204,8 @@ impl<B: Backend> Scheduler<B> {
         for engine in unclaimed {
             self.release(Key { session, engine }, false);
         }
-        for HeldEngine { engine, needs, machine, spared } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX) {
+        for HeldEngine { engine, needs, machine, offered, spared } in held_engines.into_iter().take(ENGINES_PER_RUN_MAX)
+        {
             let key = Key { session, engine };
             if spared {
                 self.spare_again(now, key, machine);
@@ -216,8 +222,9 @@ impl<B: Backend> Scheduler<B> {
             if self.engine(key).is_none() {
                 // It may be alive where the back end can't see it yet, so it holds a place until it is released.
                 let is_found = machine.is_some_and(|machine| self.adopt(key, machine, &needs));
-                self.hold(key, Engine { needs, confirmed: is_found, stopping: false, runner: None, granted_at: None });
+                self.hold(key, Engine::new(needs, is_found));
             }
+            self.engine(key).into_iter().for_each(|held| held.is_offered = offered);
             self.stock.promise_again(key);
             match self.engine(key) {
                 Some(Engine { confirmed: true, .. }) => self.reply(session, Reply::Accepted { engine }),
@@ -305,6 +312,10 @@ impl<B: Backend> Scheduler<B> {
                 let key = Key { session, engine };
                 self.backend.shun(session, self.stock.machine_of(key).unwrap_or(key));
             }
+            Request::Offer { engine } => {
+                self.engine(Key { session, engine }).into_iter().for_each(|held| held.is_offered = true);
+                self.sharing.note_change();
+            }
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
             Request::Spare { engine } => self.spare(now, Key { session, engine }),
             Request::Wake { engine, runner } => {
@@ -383,14 +394,19 @@ impl<B: Backend> Scheduler<B> {
         }
         self.end_overdue_runners(now);
         self.hear_stock(now);
+        let is_review_due = !self.queues.is_empty() && self.review_at <= now;
+        if is_review_due {
+            self.review_lengths(now);
+        }
         if self.changed && self.limits.next_start() <= now {
             self.dispatch(now);
         }
-        if !self.queues.is_empty() && self.review_at <= now {
+        if is_review_due {
             self.review_at = now + reclaim::REVIEW_PERIOD;
             Vec::from_iter(self.queues.keys().cloned()).iter().for_each(|needs| self.explain_waits(needs));
             self.reclaim(now);
         }
+        self.review_sharing(now);
         self.review_stock(now);
         self.hear_stock(now);
     }
@@ -403,10 +419,17 @@ impl<B: Backend> Scheduler<B> {
         let waiting = !self.queues.is_empty();
         let reap = self.absent.first().map(|(since, _)| *since + self.reap_after);
         let start = (waiting && self.changed).then(|| self.limits.next_start());
-        [reap, start, self.stock.review_at, self.dormancy.review_at, waiting.then_some(self.review_at)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            reap,
+            start,
+            self.sharing.review_at(waiting),
+            self.stock.review_at,
+            self.dormancy.review_at,
+            waiting.then_some(self.review_at),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Those that are starting, running or ending.
@@ -458,6 +481,7 @@ impl<B: Backend> Scheduler<B> {
             heads.extend(self.head(&needs));
         }
         self.changed = false;
+        self.sharing.note_change();
     }
 
     fn head(&self, needs: &Needs) -> Option<(Precedence, Needs)> {
@@ -511,13 +535,7 @@ impl<B: Backend> Scheduler<B> {
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
                 self.hold(
                     key,
-                    Engine {
-                        needs: launch.needs,
-                        confirmed: true,
-                        stopping: false,
-                        runner: Some(key.engine),
-                        granted_at: Some(now),
-                    },
+                    Engine { runner: Some(key.engine), granted_at: Some(now), ..Engine::new(launch.needs, true) },
                 );
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
@@ -541,7 +559,7 @@ impl<B: Backend> Scheduler<B> {
             entry.insert(Run::default());
             self.disconnect(now, key.session);
         }
-        self.hold(key, Engine { needs, confirmed: true, stopping: false, runner: None, granted_at: None });
+        self.hold(key, Engine::new(needs, true));
         let Some(run) = self.runs.get_mut(&key.session) else { return };
         if run.unfound_runners.remove(&key.engine) && !run.closed {
             self.spare(now, key);
@@ -618,6 +636,7 @@ impl<B: Backend> Scheduler<B> {
             team.ranks.remove(rank);
             self.queues.get_mut(needs).and_then(|queue| queue.teams.get_mut(&run.team)).map(|ranks| ranks.remove(rank));
         }
+        run.count_engine_time(self.stock.now);
         let outcome = change(run);
         let team = self.teams.entry(run.team.clone()).or_default();
         team.share.held += run.engines.len();

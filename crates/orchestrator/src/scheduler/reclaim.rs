@@ -96,10 +96,13 @@ impl<B: Backend> Scheduler<B> {
             let fair_share = waiter.held_among(among) + 1;
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
+                true if holder.run.team == waiter.team && holder.run.priority > waiter.priority => false,
                 true => holder.held > fair_share,
                 false => holder.held > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
             };
-            let greedy = candidates().filter(|holder| wait.waited >= WORK_PATIENCE && has_too_many(holder));
+            // A run that can go on waits for others' items to end, however long they are.
+            let is_starved = wait.essential && wait.waited >= WORK_PATIENCE;
+            let greedy = candidates().filter(|holder| is_starved && has_too_many(holder));
             let youngest = younger.max().map(|(_, session)| (session, Priority::Essential));
             asked.extend(
                 youngest.or_else(|| Some((greedy.max_by_key(|holder| holder.held)?.session, Priority::Wanted))),

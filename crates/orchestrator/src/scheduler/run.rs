@@ -10,6 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// A run is of the next length each time that its engine time has grown by this factor. Past the last, all are alike, so
+/// that a long run is held back by a newcomer for only so long.
+const SHORTEST: Duration = Duration::from_secs(16);
+const LENGTH_FACTOR: u32 = 4;
+const LENGTH_MAX: u32 = 5;
+
 #[derive(Default)]
 pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
@@ -44,6 +50,11 @@ pub(super) struct Run {
     pub pressed_at: Option<Duration>,
     /// What it last said that it lacks.
     pub unmet: Vec<(Needs, u32)>,
+    /// How long it has proved to be, from 0, as of the last review.
+    pub length: u32,
+    /// All that it has had until `counted_at`.
+    engine_time: Duration,
+    counted_at: Duration,
     waiting: BTreeMap<EngineId, Waiting>,
     /// The same requests by kind, most urgent first.
     kinds: BTreeMap<Needs, BTreeSet<(Reverse<Priority>, EngineId)>>,
@@ -54,10 +65,18 @@ pub(super) struct Engine {
     /// Whether the back end knows of it.
     pub confirmed: bool,
     pub stopping: bool,
+    /// Whether its run can give it back between items.
+    pub is_offered: bool,
     /// The first engine that its process was. It may be unknown after a restart.
     pub runner: Option<RunnerId>,
     /// When it was granted, until it has arrived.
     pub granted_at: Option<Duration>,
+}
+
+impl Engine {
+    pub fn new(needs: Needs, confirmed: bool) -> Self {
+        Self { needs, confirmed, stopping: false, is_offered: false, runner: None, granted_at: None }
+    }
 }
 
 pub(super) struct Waiting {
@@ -71,8 +90,9 @@ pub(super) struct Waiting {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub priority: Reverse<Priority>,
-    /// Its run's, and then the engines that its run holds. Both are zero for essential requests, which go by seniority alone.
+    /// Its run's priority, length and engines. All are zero for essential requests, which go by seniority alone.
     run_priority: Reverse<i32>,
+    length: u32,
     share: usize,
     seniority: Seniority,
     pub key: Key,
@@ -87,7 +107,33 @@ pub(super) struct Seniority {
     run_priority: Reverse<i32>,
 }
 
+impl Rank {
+    /// Between the essential requests and the others.
+    pub const BEFORE_WANTED: Self = Self {
+        priority: Reverse(Priority::Wanted),
+        run_priority: Reverse(i32::MAX),
+        length: 0,
+        share: 0,
+        seniority: Seniority { queued_ms: i128::MIN, born_ms: 0, run_priority: Reverse(0) },
+        key: Key { session: Session(0), engine: 0 },
+    };
+}
+
 impl Run {
+    /// Call it before its number of engines changes.
+    pub fn count_engine_time(&mut self, now: Duration) {
+        (self.engine_time, self.counted_at) = (self.engine_time_at(now), now);
+    }
+
+    fn engine_time_at(&self, now: Duration) -> Duration {
+        self.engine_time + now.saturating_sub(self.counted_at) * self.engines.len() as u32
+    }
+
+    pub fn length_at(&self, now: Duration) -> u32 {
+        let time = self.engine_time_at(now);
+        (0..LENGTH_MAX).find(|&length| time < SHORTEST * LENGTH_FACTOR.pow(length)).unwrap_or(LENGTH_MAX)
+    }
+
     pub fn seniority(&self) -> Seniority {
         let born_ms = self.swapped_ms.unwrap_or(self.born_ms);
         Seniority { queued_ms: self.requeued_ms.unwrap_or(born_ms), born_ms, run_priority: Reverse(self.priority) }
@@ -141,12 +187,12 @@ impl Run {
     /// The rank of its most urgent request of each kind.
     pub fn ranks(&self, session: Session) -> Vec<(Needs, Rank)> {
         let rank = |&(priority, engine): &(Reverse<Priority>, EngineId)| {
-            let (run_priority, share) = if priority.0 == Priority::Essential {
-                (Reverse(0), 0)
+            let (run_priority, length, share) = if priority.0 == Priority::Essential {
+                (Reverse(0), 0, 0)
             } else {
-                (Reverse(self.priority), self.engines.len())
+                (Reverse(self.priority), self.length, self.engines.len())
             };
-            Rank { priority, run_priority, share, seniority: self.seniority(), key: Key { session, engine } }
+            Rank { priority, run_priority, length, share, seniority: self.seniority(), key: Key { session, engine } }
         };
         self.kinds.iter().filter_map(|(needs, requests)| Some((needs.clone(), rank(requests.first()?)))).collect()
     }

@@ -21,6 +21,10 @@ pub(super) struct Team {
     pub ranks: BTreeSet<Rank>,
 }
 
+fn first_wanted(ranks: &BTreeSet<Rank>) -> Option<&Rank> {
+    ranks.range(Rank::BEFORE_WANTED..).next().filter(|rank| rank.priority.0 == Priority::Wanted)
+}
+
 /// What a team has had: the least goes first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Share {
@@ -34,23 +38,36 @@ pub(super) struct Share {
 pub(super) struct Precedence {
     priority: Reverse<Priority>,
     share: Share,
+    /// Zero for requests that go as essential.
+    run_priority: Reverse<i32>,
     pub rank: Rank,
 }
 
 impl<B: Backend> Scheduler<B> {
     /// The request that gets the next engine of this kind.
     pub(super) fn next_in_line(&self, needs: &Needs) -> Option<Precedence> {
-        let precedence = |(name, ranks): (&TeamName, &BTreeSet<Rank>)| {
-            let (rank, team) = (*ranks.first()?, &self.teams[name]);
-            let goes_by_age =
-                rank.priority.0 == Priority::Essential && (self.owed.is_some() || self.is_gathering(rank.key.session));
-            Some(Precedence {
-                priority: rank.priority,
-                share: if goes_by_age { Share::default() } else { team.share },
-                rank,
-            })
+        let wanting = self.teams.values().filter(|team| first_wanted(&team.ranks).is_some());
+        let least_held = wanting.map(|team| team.share.held).min();
+        let precedence = |(team, &rank): (&Team, &Rank)| {
+            let run = &self.runs[&rank.key.session];
+            let run_priority = Reverse(run.priority);
+            if rank.priority.0 < Priority::Essential {
+                return Precedence { priority: rank.priority, share: team.share, run_priority, rank };
+            }
+            // A run that holds nothing is in nobody's way, so it needn't go before a poorer team or a higher priority.
+            let is_outranked = least_held.is_some_and(|held| held < team.share.held)
+                || first_wanted(&team.ranks).is_some_and(|it| self.runs[&it.key.session].priority > run.priority);
+            if is_outranked && run.engines.is_empty() && self.owed.is_none() {
+                return Precedence { priority: Reverse(Priority::Wanted), share: team.share, run_priority, rank };
+            }
+            let goes_by_age = self.owed.is_some() || self.is_gathering(rank.key.session);
+            let share = if goes_by_age { Share::default() } else { team.share };
+            Precedence { priority: rank.priority, share, run_priority: Reverse(0), rank }
         };
-        self.queues.get(needs)?.teams.iter().filter_map(precedence).min()
+        let heads = self.queues.get(needs)?.teams.iter().flat_map(|(name, ranks)| {
+            ranks.first().into_iter().chain(first_wanted(ranks)).map(|rank| (&self.teams[name], rank))
+        });
+        heads.map(precedence).min()
     }
 
     /// Deals out the team's seniorities again, the best to the highest priority. So a priority gains nothing against other teams.

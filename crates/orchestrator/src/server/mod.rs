@@ -168,7 +168,8 @@ impl<B: Backend> Server<B> {
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
-                    let welcome = Welcome { wants_news: true, images: self.images, dormancy: true, shuns: true };
+                    let welcome =
+                        Welcome { wants_news: true, images: self.images, dormancy: true, shuns: true, offers: true };
                     _ = replies.try_send(Reply::Welcome(welcome));
                     self.connections.insert(hello.session, replies);
                 } else {

@@ -55,7 +55,7 @@ impl Rig {
 
     /// Greets as a root that is older than the scheduler, and has this one engine.
     fn come_back(&mut self, engine: u64, machine: Option<Key>, spared: bool) {
-        let held = vec![HeldEngine { engine, needs: Needs::default(), machine, spared }];
+        let held = vec![HeldEngine { engine, machine, spared, ..Default::default() }];
         assert!(self.scheduler.connect(self.now, FIRST.session, REAP_AFTER, REAP_AFTER, [].into(), held));
         self.scheduler.identify(FIRST.session, "run".into(), String::new());
     }

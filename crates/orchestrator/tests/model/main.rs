@@ -6,6 +6,7 @@ mod programs;
 mod restarts;
 mod run;
 mod scarcity;
+mod sharing;
 mod stock;
 mod teams;
 mod trouble;

@@ -34,7 +34,7 @@ fn with_one_gpu() -> Scheduler<Counter> {
 /// An older run comes back with these engines, and asks for another.
 fn come_back(scheduler: &mut Scheduler<Counter>, session: Session, engines: &[u64]) {
     let held_engines =
-        engines.iter().map(|&engine| HeldEngine { engine, needs: gpu(), machine: None, spared: false }).collect();
+        engines.iter().map(|&engine| HeldEngine { engine, needs: gpu(), ..Default::default() }).collect();
     assert!(scheduler.connect(Duration::ZERO, session, 60 * SECOND, SECOND, [].into(), held_engines));
     scheduler.request(
         Duration::ZERO,

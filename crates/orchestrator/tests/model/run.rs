@@ -2,7 +2,7 @@
 
 use offshoot_fleet::{Broker, Decision, EngineId, Forecast, Order, Policy, Want};
 use offshoot_graph::Needs;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// An `each` whose items are handed off. An item runs all its children at once, and then does its own work.
@@ -80,6 +80,8 @@ pub struct Run {
     /// The parent of each want so far, by id.
     wants: Vec<EngineId>,
     assigned: BTreeMap<u64, EngineId>,
+    /// For each parent, the engines that are to go between items, and how many of them stay.
+    asked: BTreeMap<EngineId, (BTreeSet<EngineId>, usize)>,
     now: Duration,
 }
 
@@ -106,6 +108,7 @@ impl Run {
             pools,
             wants,
             assigned,
+            asked: BTreeMap::new(),
             now,
         }
     }
@@ -139,6 +142,7 @@ impl Run {
                         self.evictions += 1;
                         self.lose(engine);
                     }
+                    Decision::GiveWay { parent, engines, keep } => _ = self.asked.insert(parent, (engines, keep)),
                     Decision::Exited { engine, .. } => self.lose(engine),
                     Decision::NoEngine { message, .. } => self.end(Err(message)),
                 }
@@ -237,6 +241,15 @@ impl Run {
         pool.wants
             .retain(|want, _| self.assigned.remove(want).map(|engine| pool.engines.insert(engine, false)).is_none());
         pool.engines.retain(|engine, _| self.parents.contains_key(engine));
+        if let Some((asked, keep)) = self.asked.get_mut(&site.engine) {
+            asked.retain(|engine| self.parents.contains_key(engine));
+            let idle = pool.engines.iter().filter(|(engine, busy)| !**busy && asked.contains(engine));
+            let count = asked.len().saturating_sub(*keep).min(pool.engines.len().saturating_sub(1));
+            for engine in Vec::from_iter(idle.take(count).map(|(&engine, _)| engine)) {
+                pool.engines.remove(&engine);
+                self.take_subtree(engine).into_iter().rev().for_each(|engine| self.broker.finished(self.now, engine));
+            }
+        }
         let free = pool.engines.iter_mut().find(|(_, busy)| !**busy).map(|(engine, busy)| {
             *busy = true;
             *engine

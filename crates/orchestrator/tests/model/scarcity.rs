@@ -30,8 +30,12 @@ fn random_world_of_teams(seed: u64, runs: usize, teams: &'static str, policy: &P
         ..with_capacity(least + [0, 0, 1, 3, 10][rng.usize(..5)])
     };
     let capacity = options.capacity.unwrap() as usize;
+    let priorities = Vec::from_iter((0..runs).map(|run| (seed % 2 * (seed >> (2 * run + 1) & 3)) as i32));
     let mut world = programs.iter().fold(
-        World::new(seed, options).with_teams(teams).with_stock([0.0, 0.15, 5.0][seed as usize % 3]),
+        World::new(seed, options)
+            .with_teams(teams)
+            .with_priorities(&priorities)
+            .with_stock([0.0, 0.15, 5.0][seed as usize % 3]),
         |world, program| world.with_run(seconds(rng.f64() * rng.f64() * 10.0), program, policy),
     );
     world.run_until(|world| world.runs.len() == runs);

@@ -89,6 +89,7 @@ pub struct World {
     machines: BTreeMap<Key, Key>,
     posted: BTreeSet<Key>,
     teams: &'static str,
+    priorities: Vec<i32>,
     seed: u64,
 }
 
@@ -96,12 +97,17 @@ impl World {
     pub fn new(seed: u64, options: LocalOptions) -> Self {
         let scheduler = Scheduler::new(&LocalOptions { seed: Some(seed), ..options }, Cloud::default());
         let (runs, ended_at, orders, asked, machines, posted) = Default::default();
-        Self { scheduler, runs, ended_at, orders, asked, machines, posted, teams: "", seed }
+        Self { scheduler, runs, ended_at, orders, asked, machines, posted, teams: "", priorities: Vec::new(), seed }
     }
 
     /// Each letter is the team of a run, oldest first.
     pub fn with_teams(self, teams: &'static str) -> Self {
         Self { teams, ..self }
+    }
+
+    /// Those of the runs, oldest first.
+    pub fn with_priorities(self, priorities: &[i32]) -> Self {
+        Self { priorities: priorities.into(), ..self }
     }
 
     pub fn with_stock(mut self, share: f64) -> Self {
@@ -208,6 +214,9 @@ impl World {
                 if let Some(team) = self.teams.get(self.runs.len()..=self.runs.len()) {
                     self.scheduler.join_team(Session(self.runs.len() as u64), team);
                 }
+                if let Some(&priority) = self.priorities.get(self.runs.len()) {
+                    self.scheduler.set_run_priority(Session(self.runs.len() as u64), priority);
+                }
                 self.runs.push(Run::new(now, program, policy, self.seed));
                 return Some(self.runs.len() - 1);
             }
@@ -250,6 +259,7 @@ impl World {
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
                 Order::Unmet { engines } => Request::Unmet { engines },
                 Order::Dormancy(_) => unreachable!("no want names a runner"),
+                Order::Offer { engine } => Request::Offer { engine },
                 Order::Shun { engine } => Request::Shun { engine },
                 Order::Arrived { engine } => Request::Arrived { engine },
                 Order::Release { engine, unused, silent } => Request::Release { engine, unused, silent },

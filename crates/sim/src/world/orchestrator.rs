@@ -10,6 +10,9 @@ use offshoot_graph::Needs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Where places are few, other runs want some of them back whenever one of this many first offers comes.
+const OFFERS_TAKEN_UP: usize = 12;
+
 /// What it holds for the newest root. An earlier root's engines are left to end by themselves.
 #[derive(Debug, Default)]
 pub struct Orchestrator {
@@ -21,6 +24,7 @@ pub struct Orchestrator {
     waking: BTreeMap<EngineId, RunnerId>,
     /// Those whose processes outlast their release.
     spared: BTreeSet<EngineId>,
+    offered: BTreeSet<EngineId>,
     orders_at: Time,
     notices_at: Time,
     /// Whether it refuses for ever.
@@ -60,6 +64,13 @@ impl World<'_> {
             Order::Start { engine, priority, .. } => {
                 self.orchestrator.queued.entry(engine).and_modify(|queued| *queued = priority);
             }
+            Order::Offer { engine } => {
+                self.orchestrator.offered.insert(engine);
+                if self.weather.has_rivals && self.orchestrator.offered.len() <= OFFERS_TAKEN_UP {
+                    let keep = self.dice.range(0..=2);
+                    self.ask_to_give_way(keep as usize);
+                }
+            }
             Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. } => {}
             Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
             Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
@@ -84,6 +95,12 @@ impl World<'_> {
         }
     }
 
+    pub(super) fn ask_to_give_way(&mut self, keep: usize) {
+        self.count("asks to give way");
+        let engines = &self.orchestrator.offered & &self.orchestrator.placed;
+        self.notify(Notice::GiveWay { engines, keep });
+    }
+
     fn request(&mut self, engine: EngineId, priority: Priority) {
         let unlucky = self.weather.refusal_percent > 0 && self.dice.percent(self.weather.refusal_percent);
         if self.orchestrator.starving || unlucky {
@@ -104,6 +121,7 @@ impl World<'_> {
                 reason: "no place is free".into(),
                 among: Needs::default(),
                 holders: None,
+                is_outranked: false,
             });
         }
     }

@@ -307,6 +307,11 @@ impl<'a> Scene<'a> {
         self.world.weather.capacity = Some(places);
     }
 
+    /// Other runs want all but `keep` of the engines that pools have beside their first.
+    pub fn ask_to_give_way(&mut self, keep: usize) {
+        self.world.ask_to_give_way(keep);
+    }
+
     /// As when its guard is killed.
     #[track_caller]
     pub fn lose(&mut self, command: &str) {

@@ -12,6 +12,7 @@ mod endings;
 mod engines;
 mod feeding;
 mod following;
+mod giving_way;
 mod gpus;
 mod guessing;
 mod hidden_readers;

@@ -381,6 +381,10 @@ impl Backend for Hosts {
         Some(self.0.lock().unwrap().fleet().holders(needs))
     }
 
+    fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        self.0.lock().unwrap().fleet().each_would_make_room(needs)
+    }
+
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {
         let mut table = self.0.lock().unwrap();
         let (now, Some((id, engines))) = (table.born.elapsed(), table.fleet().clearing(session, needs)) else {

@@ -140,6 +140,14 @@ impl Machine {
         self.offer.has_room(needs, taken)
     }
 
+    fn has_room_without(&self, key: Key, needs: &Needs) -> bool {
+        let mut taken = less(self.used, self.offer.taken_by(&self.engines[&key]));
+        let device = self.shared_gpus.iter().find(|sharers| sharers.contains_key(&key));
+        let others: u64 = device.into_iter().flatten().filter(|(it, _)| **it != key).map(|(_, share)| share).sum();
+        taken[GPUS] += u64::from(others > 0 && others + needs.gpu_share() > Needs::WHOLE_GPU);
+        self.offer.has_room(needs, taken)
+    }
+
     pub fn keep_for(&mut self, now: Duration, session: Session, needs: &Needs) {
         self.kept_for.retain(|_, (_, until)| now < *until);
         self.kept_for.insert(session, (needs.clone(), now + KEPT_TIME));
@@ -232,6 +240,17 @@ impl Fleet<'_> {
             holders.extend(machine.engines.iter().filter(|(_, other)| holds(other)).map(|(&key, _)| key));
         }
         holders
+    }
+
+    pub fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        let mut engines = BTreeSet::new();
+        for (_, machine) in self.suiting(needs) {
+            if machine.has_room(needs, machine.used) {
+                return None;
+            }
+            engines.extend(machine.engines().filter(|&key| machine.has_room_without(key, needs)));
+        }
+        Some(engines)
     }
 
     /// The host on which the fewest of the run's engines need to go elsewhere to make room, and those engines.
@@ -376,6 +395,15 @@ mod tests {
     fn only_engines_that_take_what_is_lacking_on_a_suitable_host_hold_it() {
         let machines = [machine(&[], 8, 0, &[Needs::default(), cpus(1)]), machine(&[], 2, 0, &[cpus(1)])];
         assert_eq!(fleet(&machines).holders(&cpus(8)), [Key { session: Session(0), engine: 1 }].into());
+    }
+
+    #[test]
+    fn only_an_engine_that_is_large_enough_makes_room_by_itself() {
+        let machines = [machine(&[], 4, 0, &[cpus(1), cpus(3)])];
+        let engines =
+            |needs| Some(Vec::from_iter(fleet(&machines).each_would_make_room(&needs)?.iter().map(|it| it.engine)));
+        assert_eq!([cpus(1), cpus(2), cpus(4)].map(engines), [Some(vec![0, 1]), Some(vec![1]), Some(vec![])]);
+        assert_eq!(engines(Needs::default()), None);
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub(super) struct Stock {
     /// Runs' engines that are, or will be, blank ones.
     engines: BTreeMap<Key, Engine>,
     last_machine: u64,
-    now: Duration,
+    pub now: Duration,
     crowded_until: Duration,
     pub review_at: Option<Duration>,
 }
