@@ -21,6 +21,7 @@ from groups import (
     memory,
     mounted_files,
     moves,
+    peak,
     recovery,
     skew,
     stock,
@@ -32,6 +33,7 @@ from groups import (
 GROUPS = {
     "waits": waits.ROWS,
     "stock": stock.ROWS,
+    "peak": peak.ROWS,
     "graphs": graphs.ROWS,
     "skew": skew.ROWS,
     "data": data.ROWS + latency.ROWS,

@@ -105,8 +105,8 @@ pub enum Notice {
         among: Needs,
         /// Those of the run's own that hold what it lacks, if not all `among` these do. It is said again when they change.
         holders: Option<BTreeSet<EngineId>>,
-        /// A run of its team with a higher priority has several of the places, so the wait doesn't count toward the deadline.
-        is_outranked: bool,
+        /// The wait doesn't count toward the deadline: a pool is giving way to it, or a higher priority of its team has the places.
+        is_excused: bool,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused { engine: EngineId, reason: String, permanent: bool },

@@ -43,7 +43,7 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders: None,
-                is_outranked: false
+                is_excused: false
             }),
             []
         );
@@ -302,7 +302,7 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders,
-                is_outranked: false
+                is_excused: false
             }),
             []
         );
@@ -350,7 +350,7 @@ fn a_small_step_passes_a_large_one_until_it_has_had_to_give_way() {
     };
     let held_by = |holders: &[u64]| {
         let holders = Some(holders.iter().copied().collect());
-        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders, is_outranked: false }
+        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders, is_excused: false }
     };
     story.notice(held_by(&[]));
     let engine = story.place(with_cores(1, step(2)));

@@ -203,7 +203,7 @@ pub enum Reply {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         holders: Option<BTreeSet<EngineId>>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        outranked: bool,
+        excused: bool,
     },
     Refused {
         engine: EngineId,
@@ -259,8 +259,8 @@ impl Reply {
         use offshoot_fleet::Notice;
         Some(match self {
             Self::Accepted { engine } => Notice::Accepted { engine },
-            Self::Queued { engine, reason, among, holders, outranked } => {
-                Notice::Queued { engine, reason, among, holders, is_outranked: outranked }
+            Self::Queued { engine, reason, among, holders, excused } => {
+                Notice::Queued { engine, reason, among, holders, is_excused: excused }
             }
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },

@@ -252,8 +252,8 @@ impl Broker {
                 self.on_runner_gone(engine);
             }
             Notice::Accepted { engine } => self.accepted(engine),
-            Notice::Queued { engine, reason, among, holders, is_outranked } => {
-                self.queued(engine, Shortage { reason, among, holders, is_outranked })
+            Notice::Queued { engine, reason, among, holders, is_excused } => {
+                self.queued(engine, Shortage { reason, among, holders, is_excused })
             }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
             Notice::Exited { engine, reason, .. } => match self.stock.get(engine).map(|record| record.stage) {

@@ -51,7 +51,7 @@ pub(super) struct Shortage {
     pub among: Needs,
     /// As in [`crate::Notice::Queued`].
     pub holders: Option<BTreeSet<EngineId>>,
-    pub is_outranked: bool,
+    pub is_excused: bool,
 }
 
 impl Shortage {

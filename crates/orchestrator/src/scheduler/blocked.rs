@@ -1,6 +1,7 @@
 //! Tells each waiting run what stands in its way. It gives back only engines that do, and only they excuse its wait.
 
 use super::Scheduler;
+use super::reclaim::POOL_PATIENCE;
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::EngineId;
@@ -12,7 +13,7 @@ pub(super) struct Blockage {
     pub among: Needs,
     /// A quota or the capacity, to which all engines `among` these count alike.
     is_limit: bool,
-    /// The holders that each waiting run was last told of, and whether it was outranked.
+    /// The holders that each waiting run was last told of, and whether its wait was excused.
     told: BTreeMap<Session, (Option<BTreeSet<EngineId>>, bool)>,
 }
 
@@ -45,13 +46,15 @@ impl<B: Backend> Scheduler<B> {
             let holders: Option<BTreeSet<_>> = machines.as_ref().map(|machines| {
                 run.engines.keys().copied().filter(|&engine| machines.contains(&machine(engine))).collect()
             });
-            let outranked = highest.get(&run.team).is_some_and(|&priority| priority > run.priority);
-            let has_changed = before.remove(&session).is_none_or(|told| (&told.0, told.1) != (&holders, outranked));
+            let is_patient = |engine| self.stock.now < run.waiting(engine).since + POOL_PATIENCE;
+            let excused = highest.get(&run.team).is_some_and(|&priority| priority > run.priority)
+                || self.sharing.is_asking_for(session) && run.waiting_for(needs).next().is_some_and(is_patient);
+            let has_changed = before.remove(&session).is_none_or(|told| (&told.0, told.1) != (&holders, excused));
             for engine in run.waiting_for(needs).filter(|&engine| has_changed || unanswered.contains(&key(engine))) {
                 let (reason, among, holders) = (reason.clone(), among.clone(), holders.clone());
-                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders, outranked }));
+                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders, excused }));
             }
-            told.insert(session, (holders, outranked));
+            told.insert(session, (holders, excused));
         }
     }
 }

@@ -16,6 +16,8 @@ const KINDS_REVIEWED_MAX: usize = 4;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// While some holder can still finish, work in progress is given this long before any is thrown away.
 const WORK_PATIENCE: Duration = Duration::from_secs(30);
+/// A pool gives way between items. Only a run that can't go on has one cut short, and only after this long.
+pub(super) const POOL_PATIENCE: Duration = Duration::from_secs(120);
 /// How long a run that had nothing to give is left alone.
 const RESPITE: Duration = Duration::from_secs(5);
 
@@ -96,13 +98,15 @@ impl<B: Backend> Scheduler<B> {
             let fair_share = waiter.held_among(among) + 1;
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
-                true if holder.run.team == waiter.team && holder.run.priority > waiter.priority => false,
+                true if holder.run.team == waiter.team && holder.run.goes_before(waiter, wait.essential) => false,
                 true => holder.held > fair_share,
                 false => holder.held > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
             };
-            // A run that can go on waits for others' items to end, however long they are.
-            let is_starved = wait.essential && wait.waited >= WORK_PATIENCE;
-            let greedy = candidates().filter(|holder| is_starved && has_too_many(holder));
+            let is_overdue = |holder: &Holder| match holder.run.offers_among(among) {
+                true => wait.essential && wait.waited >= POOL_PATIENCE,
+                false => wait.waited >= WORK_PATIENCE,
+            };
+            let greedy = candidates().filter(|holder| is_overdue(holder) && has_too_many(holder));
             let youngest = younger.max().map(|(_, session)| (session, Priority::Essential));
             asked.extend(
                 youngest.or_else(|| Some((greedy.max_by_key(|holder| holder.held)?.session, Priority::Wanted))),

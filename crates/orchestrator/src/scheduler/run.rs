@@ -207,6 +207,16 @@ impl Run {
         self.engines.values().any(|engine| engine.stopping)
     }
 
+    /// Whether a place that it gave up would come straight back, and not go to this run of its team.
+    pub fn goes_before(&self, waiter: &Self, is_essential: bool) -> bool {
+        self.priority > waiter.priority
+            || self.priority == waiter.priority && !is_essential && self.length < waiter.length
+    }
+
+    pub fn offers_among(&self, among: &Needs) -> bool {
+        self.engines.values().any(|engine| engine.is_offered && is_among(&engine.needs, among))
+    }
+
     pub fn held_among(&self, among: &Needs) -> usize {
         self.engines.values().filter(|engine| is_among(&engine.needs, among)).count()
     }

@@ -18,7 +18,7 @@ fn fleet(capacity: u32, teams: &'static str, runs: &[(f64, i32, Each)]) -> World
 
 fn held_at(world: &mut World, time: f64) -> Vec<usize> {
     world.run_to(seconds(time));
-    world.runs.iter().map(|run| run.parents.len()).collect()
+    world.runs.iter().map(|run| if run.outcome.is_none() { run.parents.len() } else { 0 }).collect()
 }
 
 fn succeed_with_no_work_killed(world: &mut World) {
@@ -80,4 +80,15 @@ fn a_run_that_can_give_nothing_is_passed_over_for_one_that_can() {
     let mut world = fleet(12, "aaa", &[(0.0, 0, rigid), (0.5, 0, pool(4, 100, 2.0)), (3.0, 1, pool(3, 30, 2.0))]);
     assert_eq!(held_at(&mut world, 5.0), [8, 1, 3]);
     succeed_with_no_work_killed(&mut world);
+}
+
+#[test]
+fn a_long_item_is_cut_short_only_for_a_first_engine_and_a_short_deadline_waits_for_that() {
+    for (work, evictions) in [(100.0, 0), (1000.0, 1)] {
+        let hasty = Policy { deadline: seconds(40.0), ..Policy::default() };
+        let mut world =
+            fleet(4, "aa", &[(0.0, 0, pool(4, 8, work))]).with_run(seconds(1.0), &pool(4, 100, 2.0), &hasty);
+        world.succeed();
+        assert_eq!(world.runs[0].evictions, evictions);
+    }
 }

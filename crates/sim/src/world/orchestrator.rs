@@ -121,7 +121,7 @@ impl World<'_> {
                 reason: "no place is free".into(),
                 among: Needs::default(),
                 holders: None,
-                is_outranked: false,
+                is_excused: false,
             });
         }
     }
