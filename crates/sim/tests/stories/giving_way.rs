@@ -11,12 +11,12 @@ fn the_engines_whose_items_end_first_go_and_nothing_starts_twice() {
         "#,
     )
     .tell(|run| {
-        run.until(|run| run.processes().len() == 6);
+        run.until(|run| run.processes().len() == 6 && (0..3).all(|n| run.running(&format!("work{n}")) == 1));
         run.set_capacity(4);
         let is_long = |name: &str| ["work0", "work1", "work2"].contains(&name);
         let long = Vec::from_iter(run.processes().into_iter().filter(|(_, name)| is_long(name)));
         run.ask_to_give_way(3);
-        run.until(|run| run.engines().into_iter().filter(|&engine| engine != run.root()).count() == 4);
+        run.until(|run| run.engines().len() == 4);
         assert_eq!(long.len(), 3);
         assert!(long.iter().all(|process| run.processes().contains(process)));
         run.finish();
