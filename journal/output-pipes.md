@@ -40,3 +40,8 @@ No page leaves the pipe before it has been copied, so lenders are as safe as bef
 ## What it costs
 
 An engine has up to four such threads, each with three chunks outside its budget. That is at most 12 MiB, and nothing for an engine whose chunks are under 256 KiB.
+
+## Against 0.4.0
+
+In a second sitting, `616db0ab` gave 0.275, 0.561 and 0.521 GB/s, and `52d90ca6` gave 0.789, 0.774 and 0.759. **The target of 1.3 is missed.** A profile on a busy machine has most of
+the time in the links and the workers, and the pipe's thread isn't the only limit: even the trap stays under 0.9 with a sink.

@@ -24,3 +24,6 @@ disk is mounted with `discard` and has no journal, so each removal waited for th
 | **Remove on up to 16 threads** | Chosen. `remove_tree` lists up to 4,096 names, shares out the files, and then removes the folders. A tree of up to 128 files starts no thread. |
 
 In three runs in turn on an idle machine, `2c2d6f76` gave 4,350, 4,309 and 4,746 files a second, and `084d986f` gave 7,001, 8,307 and 9,407. CPU time was the same, at about 12.4 s.
+
+That isn't all of the loss. In a second sitting, 0.4.0 gave 10,625, 10,314 and 10,971, and `52d90ca6` gave 7,980, 7,664 and 7,607. So it is at **0.72** of that rate, for 2.7 CPU-seconds more.
+The copies must still be made, written out and removed.

@@ -23,6 +23,17 @@ Three runs in turn on 32 idle virtual cores, of `2c2d6f76` and `084d986f`. The t
 
 The host was noisy, and the pool's rates overlap.
 
+A second, quieter sitting had `616db0ab` against `52d90ca6`, which has many other changes too. Ray ran beside the newer one, on links of 10 Gbit/s, and each of its figures is a median of three.
+
+| Row | 0.4.0 | Now | Target |
+|---|---|---|---|
+| `commands-chain`, ms each | 4.67, 4.68, 4.68 | 4.46, 4.48, 4.17 | |
+| `commands-pool`, a second | 3,044, 3,069, 2,953 | 3,084, 3,110, 3,033 | |
+| 2,000 commands ÷ Ray's time | Not run | 0.59, 0.61, 0.66 | 0.45: **missed** |
+| 100 dependent commands ÷ Ray's time | Not run | 1.05, 0.99, 0.93 | 0.5: **missed** |
+
+So against 0.4.0 a chain gains about 5%, and a pool nothing that shows. Both ratios are worse than the 0.56 and 0.87 that were measured earlier for 0.4.0, in another sitting and with LTO. That difference wasn't traced.
+
 ## What wasn't built
 
 One thread of the guard could own a command from its start to its end, and return status, usage and short output in one message. That would save the hand-offs to the spawner and back, the
