@@ -2,8 +2,10 @@
 
 use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
+use crate::execution::Durations;
 use crate::execution::{self, Execution, Plans};
 use crate::grace::Grace;
+use crate::placement::Hosts;
 use crate::placement::Remnant;
 use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
@@ -74,10 +76,13 @@ impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
         let secrets = Vec::from_iter(run.secrets.values().cloned());
+        let (durations, hosts) = (Durations::recall(run.forecast.past()), Hosts::recall(&run.forecast.past().hosts));
         let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
         let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
         engine.execution.placement_mut().share_leases(coordinator.leases());
         engine.execution.secrets.learn(&secrets);
+        engine.execution.durations = durations;
+        engine.execution.placement_mut().hosts = hosts;
         engine.coordinator = Some(Box::new(coordinator));
         engine.execution.placement_mut().beat(false);
         engine.route();
@@ -420,7 +425,9 @@ impl Engine {
 
     /// On the root: what the program's next run should know. It is `complete` if this root ran all of it.
     pub fn experience(&self, complete: bool) -> Option<offshoot_fleet::Past> {
-        Some(self.coordinator.as_ref()?.experience(complete))
+        let mut past = self.coordinator.as_ref()?.experience(complete);
+        self.execution.durations.add_to(&mut past, &self.execution.placement().hosts, complete);
+        Some(past)
     }
 
     /// On the root: the time of all the engines that it has asked for.

@@ -34,9 +34,13 @@ impl KnownSecrets {
 
     /// For a text that wasn't cut short.
     pub fn masked(&self, text: String) -> String {
+        if self.mask.is_none() { text } else { String::from_utf8_lossy(&self.masked_bytes(text.into())).into() }
+    }
+
+    pub fn masked_bytes(&self, text: Bytes) -> Bytes {
         let Some(mask) = &self.mask else { return text };
         // No secret has a zero byte, so the text's end isn't taken for the start of one.
-        let shown = mask((text + "\0").into());
-        String::from_utf8_lossy(shown.strip_suffix(b"\0").unwrap_or(&shown)).into()
+        let shown = mask([&text[..], b"\0"].concat().into());
+        shown.slice(..shown.len() - usize::from(shown.ends_with(b"\0")))
     }
 }

@@ -1,7 +1,8 @@
-//! What earlier runs of a program found. It only decides when engines are asked for.
+//! What earlier runs of a program found. It only decides when engines are asked for, and when and where items start.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::Duration;
 
 /// Names have no item numbers.
@@ -14,6 +15,18 @@ pub struct Past {
     pub engines: BTreeMap<String, u32>,
     /// The longest start of an engine, out of enough to go by.
     pub start_time: Option<Duration>,
+    /// The items of each `each`, in order: a hash of the label or value, and milliseconds of work on a usual host.
+    pub items: BTreeMap<String, Vec<(u32, u32)>>,
+    /// How long work takes on each host, in percent of that.
+    pub hosts: BTreeMap<IpAddr, u16>,
+}
+
+impl Past {
+    /// No order of starts would gain much on those, and they are best sent ahead.
+    pub fn forget_short_items(&mut self) {
+        const MILLISECONDS_MIN: u32 = 250;
+        self.items.retain(|_, items| items.iter().any(|&(_, length)| length >= MILLISECONDS_MIN));
+    }
 }
 
 pub(crate) fn without_items(name: &str) -> String {

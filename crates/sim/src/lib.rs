@@ -19,6 +19,7 @@ mod ambush;
 mod check;
 mod dice;
 pub mod generate;
+mod history;
 mod mangle;
 mod oracle;
 mod scenario;
@@ -29,6 +30,7 @@ mod threads;
 mod world;
 
 pub use check::{Check, Failure};
+pub use history::Learning;
 pub use scenario::{Hazard, Options, Plant, Timing, Weather};
 pub use story::{Conditions, Story};
 pub use threads::over_seeds;
@@ -58,7 +60,7 @@ pub fn simulate(seed: u64, options: &Options, tracer: Tracer<'_>) -> Verdict {
     let failure = Scenario::new(seed, options, tracer).and_then(|scenario| {
         let cache = Cache::default();
         let steps = World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
-        if options.recipe.cached_percent > 0 || options.reuses {
+        if options.recipe.cached_percent > 0 || options.reuses || options.learning != Learning::Nothing {
             World::new(&scenario, Weather::calm(), tracer, &mut tally).sharing(&cache).run()?;
         }
         let storm = Weather::stormy(&scenario, &options.hazards, steps);

@@ -4,7 +4,7 @@ mod campaign;
 
 use clap::Parser;
 use offshoot_sim::generate::{Feature, Generated};
-use offshoot_sim::{Hazard, Options, Plant, program_of, simulate};
+use offshoot_sim::{Hazard, Learning, Options, Plant, program_of, simulate};
 use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -45,6 +45,9 @@ struct Arguments {
     /// Give this share of the commands `cache: true`, and let each seed's runs share a cache
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     cached: u64,
+    /// Give each seed's later runs random lengths for the items of its first
+    #[arg(long)]
+    wrong_history: bool,
     /// The share of commands that have `checkpoint_files`
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     checkpoints: u64,
@@ -101,6 +104,7 @@ impl Arguments {
             Options { plant: self.plant, overtaking: self.overtaking, mangled_runs: self.mangle, ..Options::default() };
         (options.recipe.steps_max, options.program) = (self.size, self.program.clone());
         options.recipe.checkpoint_percent = self.checkpoints;
+        options.learning = if self.wrong_history { Learning::Nonsense } else { Learning::Nothing };
         options.recipe.restart_percent = self.restarts;
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;

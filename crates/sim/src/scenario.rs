@@ -4,6 +4,7 @@ use crate::ambush::{self, Ambush};
 use crate::check::{Check, Failure, WaitsFor};
 use crate::dice::Dice;
 use crate::generate::{Generated, Recipe, generate};
+use crate::history::{History, Learning};
 use crate::{Tracer, storage};
 use bytes::Bytes;
 use clap::ValueEnum;
@@ -108,6 +109,7 @@ pub struct Options {
     pub plant: Option<Plant>,
     /// Whether its runs have `--reuse`.
     pub reuses: bool,
+    pub learning: Learning,
     /// Whether any stream data may arrive out of order. Simulated messages are too small for the core to allow that.
     pub overtaking: bool,
     /// How often the stormy run is repeated with one of its messages mangled.
@@ -128,6 +130,7 @@ impl Default for Options {
             hazards: Hazard::value_variants().iter().copied().collect(),
             plant: None,
             reuses: false,
+            learning: Learning::Nothing,
             overtaking: false,
             mangled_runs: 0,
             dormancy: false,
@@ -167,6 +170,7 @@ pub struct Scenario {
     pub plant: Option<Plant>,
     /// Whether its runs have `--reuse`.
     pub reuses: bool,
+    pub history: History,
     /// Whether it is a written program with `duplicate`, whose scripts needn't say so.
     pub has_unmarked_races: bool,
     pub gives_notice: bool,
@@ -248,6 +252,7 @@ impl Scenario {
             timing,
             plant: options.plant,
             reuses: options.reuses,
+            history: History::new(options.learning),
         })
     }
 

@@ -7,7 +7,7 @@ use crate::check::WaitsFor;
 use crate::generate::Generated;
 use crate::scenario::{Hazard, Options, Scenario, Timing, Weather};
 use crate::world::{Scene, World};
-use crate::{Tally, Tracer};
+use crate::{Learning, Tally, Tracer};
 use offshoot_core::{DORMANCY_MAX, Limits, Settings, TapeLimits};
 use offshoot_fleet::Policy;
 use std::time::Duration;
@@ -53,6 +53,11 @@ impl Story {
     /// Says which commands wait for which, so that no start passes which a kill hasn't called for.
     pub fn with_waits(self, waits_for: WaitsFor) -> Self {
         Self { waits_for: Some(waits_for), ..self }
+    }
+
+    /// Each telling follows a calm run, whose items it knows the lengths of, or believes that it does.
+    pub fn learning(self, learning: Learning) -> Self {
+        Self { options: Options { learning, ..self.options }, ..self }
     }
 
     pub fn with(self, adjust: impl Fn(Conditions<'_>) + 'static) -> Self {
@@ -136,6 +141,9 @@ impl Story {
         }
         let mut weather = Weather::calm();
         (self.adjust)(Conditions { settings, timing, weather: &mut weather });
+        if self.options.learning != Learning::Nothing {
+            World::new(&scenario, Weather::calm(), None, &mut Tally::new()).run().unwrap_or_else(|it| panic!("{it}"));
+        }
         let is_traced = std::env::var("OFFSHOOT_TRACE").is_ok_and(|traced| traced == seed.to_string());
         run(&scenario, weather, is_traced.then_some(&|line| eprintln!("{line}")));
     }

@@ -1,7 +1,7 @@
 //! The core keeps its promises on a few thousand seeds, and each checker catches a bug that is planted for it.
 
 use offshoot_sim::generate::Generated;
-use offshoot_sim::{Check, Hazard, Options, Plant, Tally, over_seeds, simulate};
+use offshoot_sim::{Check, Hazard, Learning, Options, Plant, Tally, over_seeds, simulate};
 use std::cell::RefCell;
 use std::ops::Range;
 
@@ -82,6 +82,11 @@ fn they_hold_with_a_cache_that_hits_and_loses_entries() {
     options.recipe.cached_percent = 70;
     let tally = assert_all_pass(0..SEEDS / 2, &options, "--cached 70");
     assert!(tally.contains_key("cache hits") && tally.contains_key("cache entries lost while read"));
+}
+
+#[test]
+fn they_hold_when_items_start_in_any_order() {
+    assert_all_pass(0..SEEDS / 8, &Options { learning: Learning::Nonsense, ..Options::default() }, "--wrong-history");
 }
 
 #[test]

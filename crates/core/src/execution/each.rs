@@ -12,6 +12,7 @@ mod lineage;
 mod linking;
 mod opening;
 mod parking;
+pub(super) mod ranking;
 mod remaking;
 mod settling;
 mod splitting;
@@ -56,6 +57,8 @@ pub(crate) struct Each {
     running: u64,
     parking: parking::Parking,
     lead: lead::Lead,
+    /// If its items may start in any order.
+    ranking: Option<Box<ranking::Ranking>>,
     /// The latest item to have reached a pool that keeps the commands to `width` itself.
     in_pool: Option<u64>,
     /// The number of the first item that isn't done. Those after it run ahead.
@@ -221,6 +224,7 @@ impl Execution {
             running: 0,
             parking: Default::default(),
             lead: lead::Lead::new(width, node.step().contents),
+            ranking: ranking::Ranking::of(self, id, width),
             in_pool: None,
             front: head,
             filling: None,
@@ -300,12 +304,16 @@ impl Execution {
         if !self.stop_if_unwanted(id) || !self.join_items(id) {
             return;
         }
+        if self.each(id).lineage.lost_count() > 0 {
+            // The first unfinished item must get its place before a later one that is lost.
+            ranking::release_items(self, id);
+        }
         Remaker::of(self, id).remake_items();
         self.split_items(id);
         let each = self.each(id);
         if each.exhausted && each.head == each.end() {
             self.finish_each(id);
-        } else if each.exhausted {
+        } else if each.exhausted && each.held_items() == 0 {
             self.limit_pools(id);
         }
     }
@@ -442,7 +450,7 @@ impl Execution {
     /// If no more items will start, how many are running.
     pub(super) fn last_items(&self, id: NodeId) -> Option<u64> {
         let State::Each(each) = &self.nodes[id].state else { return None };
-        (each.exhausted && each.links.as_ref().is_none_or(|links| links.unstarted == 0))
+        (each.exhausted && each.held_items() == 0 && each.links.as_ref().is_none_or(|links| links.unstarted == 0))
             .then(|| each.running + each.lineage.lost_count())
     }
 

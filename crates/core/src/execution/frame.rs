@@ -245,6 +245,7 @@ impl Execution {
             }
             Parent::Item { node, number, .. } if checkpoint.done => {
                 let worked = self.worked_in(id) + self.settled_work_in(id);
+                super::each::ranking::learn(self, id, worked);
                 self.add_item_work(node, worked);
                 self.set_item_done(node, number, Some(checkpoint));
             }

@@ -1,6 +1,7 @@
 //! A scope that runs on another engine: shipping it, telling it where its inputs are, and hearing from it.
 
 use super::agenda::Deferred;
+use super::each::ranking;
 use super::named_pools::{claim_of, pool_name};
 use super::queueing::has_input;
 use super::scope::Site;
@@ -43,10 +44,12 @@ impl Execution {
 
     fn subgraph(&mut self, id: NodeId) -> Subgraph {
         let body = self.scope(id).body;
+        let urgency = ranking::urgency_of(self, id);
         // A pool asks ahead by itself.
         let placed = self.nodes[self.deferring(id).unwrap_or(id)].step();
         let is_on_engine = matches!(placed.node.op, Op::Scope { place: Place::Engine(_), .. });
         Subgraph {
+            urgency,
             name: self.node_name(id),
             path: self.node_path(id),
             items: self.item_numbers(id),
@@ -287,6 +290,8 @@ impl Execution {
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
             ToOwner::Aligned { checkpoint, worked, may_hold } if checkpoint.done => {
                 self.nodes[id].worked = worked.min(WORK_MAX);
+                let host = self.placement.peer_of(hand_off).map(|peer| peer.address.ip());
+                host.into_iter().for_each(|host| ranking::note_host(self, id, host));
                 self.placement.credit_delegate(hand_off);
                 self.placement.note_finished(hand_off, may_hold);
                 self.placement.on_succeeded(hand_off);

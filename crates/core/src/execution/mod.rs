@@ -18,6 +18,7 @@ mod deferral;
 mod demand;
 mod dependencies;
 mod dry;
+mod durations;
 mod each;
 mod evaluator;
 mod failing;
@@ -88,6 +89,8 @@ slotmap::new_key_type! {
     pub(crate) struct FrameId;
     pub(crate) struct NodeId;
 }
+
+pub(crate) use durations::Durations;
 
 pub(crate) type Plans = BTreeMap<PlanId, Arc<Plan>>;
 
@@ -178,6 +181,8 @@ pub(crate) struct Execution {
     held_gates: VecDeque<(Time, NodeId)>,
     feeding: feeding::Feeding,
     dry: dry::Dry,
+    /// Root only.
+    pub durations: Durations,
     /// Whether the run's state has room for more spare copies.
     may_copy: bool,
     flush: Flush,
@@ -252,6 +257,7 @@ impl Execution {
             held_gates: VecDeque::new(),
             feeding: feeding::Feeding::default(),
             dry: dry::Dry::default(),
+            durations: Durations::default(),
             may_copy: true,
             flush: Flush::default(),
             askers: demand::Askers::default(),

@@ -21,6 +21,8 @@ pub(crate) struct Subgraph {
     pub path: Path,
     /// The numbers of the enclosing items, outermost first. Lower ones are more urgent.
     pub items: Vec<u64>,
+    /// If its item was started for the length of its chain.
+    pub urgency: Option<super::Urgency>,
     /// Only for its events.
     pub origin: Arc<Origin>,
     /// Whether it holds a `once` command, which a restart must not cut short.

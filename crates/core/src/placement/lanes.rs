@@ -50,6 +50,8 @@ impl Pool {
     /// Whether the item is likely to start sooner if it is sent ahead than if it waits for the first free slot.
     fn gains_by_queueing(&self, item: &Subgraph) -> bool {
         match self.turn_length {
+            // The lane would take it in the order of numbers, and whatever its host.
+            turn if self.by_urgency().is_some() && turn.is_none_or(|turn| turn >= QUEUED_WORK) => false,
             _ if self.lanes_max() == 1 => true,
             // Engines that are on their way may well come before the first turn ends.
             None => item.has_input && (self.wants.is_empty() || self.spare_width() == 0),
@@ -101,6 +103,13 @@ impl Placement {
         let pools =
             self.pools.values().filter(|pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true });
         pools.filter(|pool| pool.wants_item()).map(|pool| pool.members.totals().running + pool.waiting.len()).sum()
+    }
+
+    /// How many of an `each`'s items have left their slots in a pool that keeps to its width.
+    pub fn returning_items(&self, each: u64) -> usize {
+        let is_its = |pool: &&Pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true };
+        let totals = self.pools.values().filter(is_its).filter(|it| it.usage.keeps_width).map(|it| it.members.totals());
+        totals.map(|it| it.running.saturating_sub(it.lanes + it.queued + it.understudies)).sum()
     }
 
     /// Whether its pool keeps its commands, and any duplicate's, to the width of its `each`.

@@ -10,6 +10,7 @@ mod giving_way;
 mod guests;
 mod hand_offs;
 mod holders;
+mod hosts;
 mod lanes;
 mod lease;
 mod leasing;
@@ -29,6 +30,7 @@ mod waking;
 
 pub(crate) use admission::Supply;
 pub(crate) use hand_offs::{Home, Subgraph};
+pub(crate) use hosts::{Hosts, Urgency};
 pub use lease::{Leases, Renewals};
 pub(crate) use pools::{PoolLifetime, PoolUse};
 pub(crate) use remains::Remnant;
@@ -150,6 +152,7 @@ pub(crate) struct Placement {
     /// The highest attempt that each owner has started here.
     latest_attempts: BTreeMap<EngineId, u64>,
     pools: SlotMap<PoolId, Pool>,
+    pub hosts: Hosts,
     /// Hand-offs that wait for the root's leave to move.
     freezes: BTreeMap<u64, HandOffId>,
     /// Every engine that it has exchanged messages with and doesn't know to be gone.
@@ -187,6 +190,7 @@ impl Placement {
             guests_by_attempt: BTreeMap::new(),
             latest_attempts: BTreeMap::new(),
             pools: SlotMap::default(),
+            hosts: Hosts::default(),
             freezes: BTreeMap::new(),
             peers: BTreeSet::new(),
             remains: remains::Remains::default(),

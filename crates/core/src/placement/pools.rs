@@ -9,6 +9,7 @@ use crate::wire::ToRoot;
 use crate::{EngineId, MoveReason, Time};
 use offshoot_fleet::RunnerId;
 use offshoot_graph::Needs;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long all of a pool's engines stand still before an item is made to give way.
@@ -30,6 +31,8 @@ pub(crate) enum PoolLifetime {
     /// Until the steps that can use it have finished. It is this variable of a frame here.
     Named { frame: u64, variable: u32 },
 }
+
+type ByChain = (Reverse<u32>, Vec<u64>, HandOffId);
 
 /// A pool's request for an engine.
 #[derive(Debug)]
@@ -79,6 +82,8 @@ pub(super) struct Pool {
     pub waiting: BTreeSet<(Vec<u64>, HandOffId)>,
     /// The same in the program's order, if its users come in any.
     waiting_by_path: BTreeSet<(Path, Vec<u64>, HandOffId)>,
+    /// The same with the longest chain first, once one has had an estimate.
+    waiting_by_chain: Option<BTreeSet<ByChain>>,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those of both that wait for a dormant runner.
@@ -133,7 +138,15 @@ impl Pool {
     }
 
     /// Has a hand-off wait for a slot, or no longer.
-    pub(super) fn set_waiting(&mut self, id: HandOffId, Subgraph { items, path, .. }: &Subgraph, waits: bool) {
+    pub(super) fn set_waiting(&mut self, id: HandOffId, Subgraph { items, path, urgency, .. }: &Subgraph, waits: bool) {
+        if urgency.is_some() {
+            let unranked = self.waiting.iter().map(|(items, id)| (Reverse(u32::MAX), items.clone(), *id));
+            self.waiting_by_chain.get_or_insert_with(|| unranked.collect());
+        }
+        if let Some(queue) = &mut self.waiting_by_chain {
+            let entry = (Reverse(urgency.map_or(u32::MAX, |it| it.chain)), items.clone(), id);
+            _ = if waits { queue.insert(entry) } else { queue.remove(&entry) };
+        }
         let place = self.usage.is_unordered.then(|| (path.clone(), items.clone(), id));
         if waits {
             self.waiting.insert((items.clone(), id));
@@ -144,6 +157,11 @@ impl Pool {
         }
     }
 
+    /// Those that wait for a slot, if that is their order.
+    pub(super) fn by_urgency(&self) -> Option<impl Iterator<Item = HandOffId>> {
+        Some(self.waiting_by_chain.as_ref()?.iter().map(|&(.., id)| id))
+    }
+
     pub(super) fn fits(&self, member: &Member, needs: &Needs) -> bool {
         !self.is_mixed || member.needs == *needs
     }
@@ -152,14 +170,18 @@ impl Pool {
         self.staying().filter(move |(_, member)| self.fits(member, needs))
     }
 
-    /// The least busy member that has a free slot. Equals take turns. An item that has failed waits for another engine,
-    /// if there is one.
     pub(super) fn free_member(&self, item: &HandOff) -> Option<EngineId> {
+        self.free_members(item).next()
+    }
+
+    /// Those that have a free slot, the least busy first. Equals take turns. An item that has failed waits for another
+    /// engine, if there is one.
+    pub(super) fn free_members(&self, item: &HandOff) -> impl Iterator<Item = EngineId> {
         let is_new = |engine: &EngineId| !item.failed_on.contains(engine);
         let is_picky =
             !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
-        let mut free = self.members.free().filter(|(engine, _)| !is_picky || is_new(engine));
-        free.find(|(_, member)| self.fits(member, &item.pool_needs) && member.suits(item)).map(|(engine, _)| engine)
+        let free = self.members.free().filter(move |(engine, _)| !is_picky || is_new(engine));
+        free.filter(|(_, member)| self.fits(member, &item.pool_needs) && member.suits(item)).map(|(engine, _)| engine)
     }
 
     pub(super) fn running(&self) -> impl Iterator<Item = HandOffId> {
@@ -180,6 +202,7 @@ impl Placement {
         let (members, waiting, wants, is_mixed, turn_length, is_due, bad_members) = Default::default();
         let id = self.pools.insert(Pool {
             waiting_by_path: BTreeSet::new(),
+            waiting_by_chain: None,
             recalled: BTreeSet::new(),
             has_racers: false,
             claims: usage.claim.into_iter().collect(),
@@ -418,6 +441,9 @@ impl Placement {
         if let Some(reunion) = self.next_reunion(pool) {
             return Some(reunion);
         }
+        if pool.waiting_by_chain.is_some() && !pool.is_mixed {
+            return self.next_by_urgency(pool);
+        }
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
             let needs = &self.hand_offs[*hand_off].pool_needs;
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
@@ -429,6 +455,12 @@ impl Placement {
         }
         let mut items = pool.waiting.iter().take_while(is_provided_for);
         items.find_map(|&(_, hand_off)| Some((hand_off, pool.free_member(&self.hand_offs[hand_off])?)))
+    }
+
+    /// The numbers of items say nothing of which of two steps comes first.
+    pub(super) fn order_in(&self, pool: &Pool, hand_off: HandOffId) -> &Vec<u64> {
+        let Subgraph { items, path, .. } = &self.hand_offs[hand_off].subgraph;
+        if pool.usage.is_unordered { path } else { items }
     }
 
     /// The waiting user that is earliest in the program.
@@ -607,11 +639,7 @@ impl Placement {
     pub(super) fn preempt_pools(&mut self) {
         for id in self.pools.keys().collect::<Vec<_>>() {
             let pool = &self.pools[id];
-            // The numbers of items say nothing of which of two steps comes first.
-            let order = |hand_off: HandOffId| {
-                let Subgraph { items, path, .. } = &self.hand_offs[hand_off].subgraph;
-                if pool.usage.is_unordered { path } else { items }.clone()
-            };
+            let order = |hand_off: HandOffId| self.order_in(pool, hand_off).clone();
             let Some(urgent) = self.first_waiting(pool).filter(|_| self.stands_still(pool)).map(order) else {
                 continue;
             };

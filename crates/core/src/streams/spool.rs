@@ -108,6 +108,10 @@ impl Streams {
         self.spool.refused || self.spooled_bytes() + self.limits.page_bytes > self.spool_quota()
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.spool.refused || self.spooled_bytes() >= self.spool_quota() / 2
+    }
+
     /// Lets go of what no reader needs.
     pub(super) fn trim(&mut self, id: StreamId) {
         self.abandon_late_sharers(id);

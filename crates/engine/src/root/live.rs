@@ -61,6 +61,8 @@ pub struct Live {
     has_secrets: bool,
     has_login: bool,
     past: Option<PastFile>,
+    /// Otherwise it is written only for long items.
+    is_past_due: bool,
     /// What earlier roots have used.
     earlier: Totals,
     checkpoints: Option<Arc<Checkpoints>>,
@@ -146,8 +148,12 @@ impl Live {
         };
         let mut forecast =
             if settings.single { Default::default() } else { offshoot_fleet::forecast(&program, &arguments, &size_of) };
-        let past = launch.past.filter(|_| forecast.can_learn());
+        let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+        let (can_forecast_learn, has_items) =
+            (forecast.can_learn(), nodes.any(|it| matches!(it.op, offshoot_graph::Op::Each { .. })));
+        let past = launch.past.filter(|_| can_forecast_learn || has_items);
         past.iter().for_each(|past| forecast.recall(past.load()));
+        let is_past_due = can_forecast_learn || !forecast.past().items.is_empty();
         let hidden = with_earlier_secrets(launch.secrets, launch.secret_history, &root.store, launch.ended.is_some())?;
         let secrets = Vec::from_iter(hidden.values().cloned());
         let (state, incarnation) = (&root.state, incarnation.into());
@@ -289,6 +295,7 @@ impl Live {
                 has_secrets,
                 has_login,
                 past,
+                is_past_due,
                 earlier,
                 checkpoints: has_checkpoints.then_some(checkpoints),
             },
@@ -315,6 +322,7 @@ impl Live {
             has_secrets,
             has_login,
             past,
+            is_past_due,
             earlier,
             checkpoints,
         } = self;
@@ -357,7 +365,10 @@ impl Live {
         let is_confidential = has_secrets || has_login || root.store.has_read_login();
         cache.close(outcome.status != Status::Succeeded || !is_confidential);
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
-        if let Some(Err(error)) = past.zip(core.experience(is_whole)).map(|(file, past)| file.save(past)) {
+        let mut experience = core.experience(is_whole);
+        experience.iter_mut().for_each(offshoot_fleet::Past::forget_short_items);
+        let experience = experience.filter(|it| is_past_due || !it.items.is_empty());
+        if let Some(Err(error)) = past.zip(experience).map(|(file, past)| file.save(past)) {
             crate::warn(format!("cannot keep this run's durations in the cache: {error}"));
         }
 

@@ -144,6 +144,12 @@ impl Schedule {
         } else {
             past.engines.clone()
         };
-        Past { durations: durations.collect(), engines, start_time: past.start_time }
+        Past {
+            durations: durations.collect(),
+            engines,
+            start_time: past.start_time,
+            hosts: past.hosts.clone(),
+            ..Past::default()
+        }
     }
 }

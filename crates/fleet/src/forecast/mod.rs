@@ -84,6 +84,10 @@ impl Forecast {
         self.sites.iter().any(|site| site.is_guess || !site.after.is_empty())
     }
 
+    pub fn past(&self) -> &Past {
+        &self.past
+    }
+
     /// Goes by earlier runs, where the program itself doesn't say.
     pub fn recall(&mut self, past: Past) {
         for command in &mut self.commands {

@@ -71,13 +71,15 @@ impl World<'_> {
         self.storage.lock().reopen();
         let scenario = self.scenario;
         let size_of = |path: &[u8]| Some(scenario.inputs.get(str::from_utf8(path).ok()?)?.len() as u64);
+        let mut forecast = offshoot_fleet::forecast(&scenario.program, &scenario.arguments, &size_of);
+        forecast.recall(scenario.history.past());
         let run = Run {
             ended: None,
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),
             secrets: Default::default(),
             records: Box::new(self.journal.records.clone().into_iter().map(Ok)),
-            forecast: offshoot_fleet::forecast(&scenario.program, &scenario.arguments, &size_of),
+            forecast,
             seed: scenario.seed,
         };
         self.launch(self.root, |setup, now| Engine::root(setup, run, now))
@@ -107,6 +109,8 @@ impl World<'_> {
     pub(super) fn finish(&mut self, outcome: Outcome) {
         self.length.get_or_insert(self.steps);
         self.era.endings += 1;
+        let past = self.machines.get(&self.root).and_then(|root| root.core.experience(false));
+        past.into_iter().for_each(|past| self.scenario.history.learn(self.scenario.seed, past));
         self.count(&format!("ended as {:?}", outcome.status));
         self.remove(self.root, true);
         self.close_session();

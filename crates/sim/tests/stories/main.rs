@@ -43,6 +43,7 @@ mod sharing;
 mod silences;
 mod staging;
 mod stale_verdicts;
+mod start_order;
 mod stragglers;
 mod sweeps;
 mod waste;

@@ -150,6 +150,10 @@ impl Lineage {
         self.lost = numbers;
     }
 
+    pub fn has_lost_before(&self, number: u64) -> bool {
+        self.lost.first().is_some_and(|&lost| lost < number)
+    }
+
     pub fn lost_count(&self) -> u64 {
         self.lost.len() as u64
     }

@@ -10,6 +10,7 @@
 use super::Item;
 use super::gathering::Gathering;
 use super::opening::Open;
+use super::ranking::{self, Queue};
 use super::stowage::{Stowage, Ticket};
 use crate::budget::{Charge, Rank};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
@@ -40,7 +41,7 @@ pub(super) struct Links {
     /// Items whose watchers have news, or that may have come to rest.
     pub due: BTreeSet<u64>,
     /// Those that wait only for a place.
-    ready: BTreeSet<u64>,
+    pub ready: Queue,
     /// How many have no frame and aren't done.
     pub unstarted: u64,
     /// Those that are done and still have their frames.
@@ -84,7 +85,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    fn value(&self) -> Bytes {
+    pub fn value(&self) -> Bytes {
         Bytes::copy_from_slice(&self.value)
     }
 
@@ -119,7 +120,7 @@ impl Execution {
             stowage: Stowage::new(&self.limits, self.checkpoints.archive()),
             stowage_charge: self.budget.tables.charge(0),
             due: BTreeSet::new(),
-            ready: BTreeSet::new(),
+            ready: Queue::default(),
             unstarted: 0,
             finished: BTreeSet::new(),
             gathering: BTreeMap::new(),
@@ -419,7 +420,7 @@ impl Execution {
         self.wake(id);
     }
 
-    /// Starts or skips the first item that is ready, and says whether it did. The first unfinished one always finds a
+    /// Starts or skips an item that is ready, and says whether it did. The first unfinished one always finds a
     /// place, since later ones may be unable to finish before it.
     fn start_next(&mut self, id: NodeId) -> bool {
         let (has_memory, is_held) = (self.has_memory_for_item(id), self.waits_for_events(id));
@@ -435,8 +436,8 @@ impl Execution {
         if number != front && !(has_place && has_memory && self.ask_to_add_item(id)) {
             return false;
         }
+        let number = ranking::take_next(self, id, number);
         let links = self.links(id);
-        links.ready.remove(&number);
         links.unstarted -= 1;
         links.due.insert(number);
         let stamp = self.ends_of_named_results(id, number).fold(Stamp::default(), |all, end| all.and(end.rests_on()));

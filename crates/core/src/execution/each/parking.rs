@@ -92,6 +92,9 @@ impl Execution {
 
     /// Whether the node may begin. If not, it is woken when its item has a place.
     pub(in crate::execution) fn has_its_place(&mut self, id: NodeId) -> bool {
+        if super::ranking::is_held(self, self.nodes[id].frame) {
+            return false;
+        }
         if !needs_place(&self.nodes[id].step().node.op) {
             return true;
         }
@@ -112,7 +115,7 @@ impl Execution {
         while let Some(&dropped) = each.parking.parked.last().filter(|&&last| last >= end) {
             each.parking.remove(dropped);
         }
-        each.running.saturating_sub(each.parking.parked.len() as u64)
+        each.running.saturating_sub(each.parking.parked.len() as u64 + each.held_items())
     }
 
     /// Parked items come before new ones, the earliest first.

@@ -1,6 +1,6 @@
 //! Reads the stream of items, and starts a frame for each.
 
-use super::{Item, Join, Keeper};
+use super::{Item, Join, Keeper, ranking};
 use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
@@ -9,7 +9,7 @@ use crate::execution::{Consumer, FrameId, NodeId, Parent};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Reading, Remaking, StreamId, Streams};
 use bytes::Bytes;
-use offshoot_graph::{FileHeader, Piece, Shape, Type, Value, file, item};
+use offshoot_graph::{FileHeader, Op, Piece, Shape, Type, Value, file, item};
 
 /// How many items start before other nodes get a turn.
 const STARTS_IN_A_ROW: usize = 64;
@@ -20,6 +20,19 @@ pub(super) enum Filling {
     Ended,
     /// By a failure.
     CutShort,
+}
+
+fn starved_items(execution: &Execution, id: NodeId) -> u64 {
+    match execution.nodes[id].step().node.op {
+        Op::Each { stop_early: None, is_linked: false, .. } => execution.placement.starved_items(pool_owner(id)) as u64,
+        _ => 0,
+    }
+}
+
+/// How many count towards the width. Lost items come before new ones, whose places they are about to take.
+pub(super) fn running_items(execution: &mut Execution, id: NodeId) -> u64 {
+    let lost = if execution.each(id).stopping { 0 } else { execution.each(id).lineage.lost_count() };
+    (execution.placed_items(id) + execution.duplicates_in(id) + lost).saturating_sub(starved_items(execution, id))
 }
 
 impl Execution {
@@ -36,21 +49,18 @@ impl Execution {
                 None => self.next_item(id),
             };
             if !progress {
-                return;
+                return ranking::release_items(self, id);
             }
         }
         self.wake(id);
     }
 
     fn has_place(&mut self, id: NodeId) -> bool {
-        let may_run_ahead = matches!(
-            self.nodes[id].step().node.op,
-            offshoot_graph::Op::Each { stop_early: None, is_linked: false, .. }
-        );
-        let starved = if may_run_ahead { self.placement.starved_items(pool_owner(id)) as u64 } else { 0 };
-        // Lost items come before new ones, whose places they are about to take.
-        let lost = if self.each(id).stopping { 0 } else { self.each(id).lineage.lost_count() };
-        let running = (self.placed_items(id) + self.duplicates_in(id) + lost).saturating_sub(starved);
+        let may_read_ahead = ranking::may_read_ahead(self, id);
+        if may_read_ahead || self.each(id).held_items() > 0 {
+            return may_read_ahead;
+        }
+        let (running, starved) = (running_items(self, id), starved_items(self, id));
         let crowded = !self.has_memory_for_item(id) || self.has_items_to_unpark(id);
         let (crowded, each) = (crowded || self.has_failed_item(id), self.each(id));
         let (items, width, lead) = (each.items.len() as u64, each.width, each.lead);
@@ -106,6 +116,7 @@ impl Execution {
                 self.each(id).exhausted = true;
                 // Linked items start only now.
                 if is_linked {
+                    ranking::rank_links(self, id);
                     self.wake(id);
                 }
                 return false;
@@ -174,6 +185,7 @@ impl Execution {
         let (number, waits) = (each.head + each.items.len() as u64, !each.items.is_empty());
         let eager = number > each.front;
         each.parking.remove(number);
+        ranking::hold(self, id, number, &value);
         let read = self.streams.pos(self.items_reader(id));
         let header = if let Piece::FileStart(header) = piece { Some(header) } else { None };
         let (body, parcel) = header.map(|header| self.begin_body(id, number, header, read)).unzip();

@@ -1,0 +1,122 @@
+//! How slow each host is, and which work is kept off the slow ones. A wrong figure costs only time.
+
+use super::pools::{Pool, PoolLifetime};
+use super::{HandOffId, Placement};
+use crate::EngineId;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+/// What earlier runs have found counts for as much as this many items.
+const EARLIER_WEIGHT: f32 = 2.0;
+/// No item shows a host to be more than this many times as slow or as fast.
+const RATIO_MAX: f32 = 10.0;
+/// Work may end this much after the most urgent, since estimates are rough.
+const SLACK: f32 = 1.05;
+/// How far down a queue it looks for work that suits a slow host.
+const CANDIDATES_MAX: usize = 64;
+
+/// In milliseconds on a usual host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Urgency {
+    /// The longest chain of work that begins with the item.
+    pub chain: u32,
+    pub own: u32,
+}
+
+impl Urgency {
+    /// From a queue with the longest chain first: the first whose chain would still end in time from a slot that is
+    /// `slowness` times as slow as the best. That is by the end of the longest, or of all that is `left`.
+    pub fn choose<T>(queue: impl Iterator<Item = (Self, T)>, slowness: f32, left: f32) -> Option<T> {
+        let (mut last, mut end) = (None, left);
+        for (Self { chain, own }, item) in queue.take(CANDIDATES_MAX) {
+            (last, end) = (Some(item), end.max(chain as f32));
+            if chain as f32 + own as f32 * (slowness - 1.0) <= end * SLACK {
+                break;
+            }
+        }
+        last
+    }
+}
+
+/// The sum of the logarithms of how much longer than expected a host's items took, and their number.
+#[derive(Debug, Default)]
+pub(crate) struct Hosts(BTreeMap<IpAddr, (f32, f32)>);
+
+fn bounded_log(ratio: f32) -> f32 {
+    ratio.clamp(1.0 / RATIO_MAX, RATIO_MAX).ln()
+}
+
+impl Hosts {
+    pub fn recall(percents: &BTreeMap<IpAddr, u16>) -> Self {
+        let sum = |percent: u16| bounded_log(f32::from(percent) / 100.0) * EARLIER_WEIGHT;
+        Self(percents.iter().map(|(&host, &percent)| (host, (sum(percent), EARLIER_WEIGHT))).collect())
+    }
+
+    pub fn observe(&mut self, host: IpAddr, ratio: f32) {
+        let (sum, count) = self.0.entry(host).or_insert((0.0, 1.0));
+        (*sum, *count) = (*sum + bounded_log(ratio), *count + 1.0);
+    }
+
+    pub fn slowness(&self, host: IpAddr) -> Option<f32> {
+        self.0.get(&host).map(|(sum, count)| (sum / count).exp())
+    }
+}
+
+impl Placement {
+    fn slowness_of(&self, engine: EngineId) -> f32 {
+        self.hosts.slowness(self.children[&engine].peer.address.ip()).unwrap_or(1.0)
+    }
+
+    /// Of its fastest member or, while its first engines are coming, of the fastest host that is known.
+    fn least_slowness(&self, pool: &Pool) -> f32 {
+        let is_filling = pool.turn_length.is_none() && !pool.wants.is_empty();
+        let known = self.hosts.0.keys().take_while(|_| is_filling).filter_map(|&host| self.hosts.slowness(host));
+        pool.staying().map(|(&engine, _)| self.slowness_of(engine)).chain(known).fold(f32::MAX, f32::min)
+    }
+
+    /// How many times as slow as the best is the slot that an item of this `each` would get, after `ahead` others.
+    pub fn slowness_of_free_slot(&self, each: u64, ahead: usize) -> f32 {
+        let is_its = |pool: &&Pool| {
+            pool.claims.contains_key(&each) || pool.usage.lifetime == PoolLifetime::Each { each, innermost: true }
+        };
+        let Some(pool) = self.pools.values().find(is_its).filter(|_| self.hosts.0.len() > 1) else { return 1.0 };
+        let free = pool.members.free().map(|(engine, it)| (self.slowness_of(engine), pool.members.free_slots_of(it)));
+        let mut free = Vec::from_iter(free);
+        free.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let mut slots = free.into_iter().flat_map(|(slowness, slots)| std::iter::repeat_n(slowness, slots));
+        slots.nth(ahead + pool.waiting.len()).map_or(1.0, |slowness| slowness / self.least_slowness(pool))
+    }
+
+    /// The fastest free member, with the most urgent item that suits it. Those with no estimate go first, and so does
+    /// the pool's earliest user, since the others may be unable to finish before it.
+    pub(super) fn next_by_urgency(&self, pool: &Pool) -> Option<(HandOffId, EngineId)> {
+        let is_earliest = |&it: &HandOffId| {
+            pool.members.lanes().all(|(.., lane)| self.order_in(pool, it) < self.order_in(pool, lane[0]))
+        };
+        let earliest = self.first_waiting(pool).filter(is_earliest);
+        let queue = earliest.into_iter().chain(pool.by_urgency()?).map(|id| (id, &self.hand_offs[id]));
+        let mut queue = queue.filter(|(_, item)| pool.free_member(item).is_some()).peekable();
+        let &(first, item) = queue.peek()?;
+        let by_speed = |one: &EngineId, other: &EngineId| self.slowness_of(*one).total_cmp(&self.slowness_of(*other));
+        let engine = pool.free_members(item).min_by(by_speed)?;
+        if item.subgraph.urgency.is_none() || earliest.is_some() {
+            return Some((first, engine));
+        }
+        let slowness = self.slowness_of(engine) / self.least_slowness(pool);
+        let suited = queue.filter(|(_, item)| pool.free_members(item).any(|it| it == engine));
+        Urgency::choose(suited.filter_map(|(id, it)| Some((it.subgraph.urgency?, id))), slowness, 0.0).zip(Some(engine))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_slot_gets_the_most_urgent_work_that_it_would_not_make_late() {
+        let queue = [(100, 50), (90, 40), (80, 10), (30, 30)].map(|(chain, own)| (Urgency { chain, own }, chain));
+        let choose = |slowness, left| Urgency::choose(queue.into_iter(), slowness, left);
+        assert_eq!([choose(1.0, 0.0), choose(2.0, 0.0), choose(9.0, 0.0)], [Some(100), Some(80), Some(30)]);
+        assert_eq!(choose(2.0, 500.0), Some(100));
+    }
+}
