@@ -1,0 +1,11 @@
+# wide-storm-costs-root-cpu
+
+Status: open
+Part: 3
+Summary: With little memory, a very wide `each` costs the root several times the processor time of a narrow one, and may reach its `--timeout`.
+
+- **Found by** a model.
+- **How it shows.** At `--memory 64MiB`, 300 files of 2 MB through `cat` on engines that arrive together cost the root 6 s at width 30, and 47 s at 300.
+- **Cause.** It isn't the scheduler. The profile is flat, and led by `Streams::serve`, `retained_from`, `check_readers` and searches of a
+  buffer. That suggests very small windows, and work for each piece that grows with a stream's readers.
+- **Test.** None yet.
