@@ -175,12 +175,17 @@ impl<B: Bucket> Lineage<B> {
             Some(noted) => Some(self.keeper_since(noted).await?),
             None => None,
         };
-        if self.heir(own).await?.is_some() {
-            return Ok(false);
-        }
         let mut seen = BTreeSet::from([own.to_owned()]);
-        while let Some(term) = next.filter(|term| seen.insert(term.clone())) {
+        loop {
+            // Asked at each step, since a note that this root has yet to see may be its own heir's.
+            if self.heir(own).await?.is_some() {
+                return Ok(false);
+            }
+            let Some(term) = next.filter(|term| seen.insert(term.clone())) else { break };
             next = self.propose(&term, format!("{TAKEN_FOR}{own}")).await?.and_then(Heir::into_term);
+            if next.as_deref() == Some(own) {
+                break;
+            }
         }
         if !is_keeper {
             // So the last keeper also knows that what the run has staged is no longer its to discard.

@@ -97,7 +97,7 @@ fn play(world: &Rc<World>) {
 
 #[test]
 fn every_run_ends_rightly() {
-    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or("0..500".into());
+    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or("0..1000".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (sqlite, mut failed) = (Rc::new(Sqlite::in_memory()), Vec::new());
     for seed in first.parse().unwrap()..end.parse().unwrap() {

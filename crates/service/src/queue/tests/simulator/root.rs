@@ -30,6 +30,7 @@ pub struct Root {
     pub process: Rc<Process>,
     pub started_at: Duration,
     pub is_cancelled: Cell<bool>,
+    has_ended: Cell<bool>,
     /// 0 until it has the run.
     pub incarnation: Cell<u32>,
 }
@@ -46,8 +47,8 @@ struct Refused(Outcome, Option<Cause>, Option<Refusal>);
 
 pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: StartMode) -> Rc<Root> {
     world.tell(format!("{} starts a root in {term}: {:.50}", machine.name, format!("{mode:?}")));
-    let (process, is_cancelled, incarnation) = Default::default();
-    let root = Rc::new(Root { term, process, started_at: world.tasks.now(), is_cancelled, incarnation });
+    let (process, is_cancelled, has_ended, incarnation) = Default::default();
+    let root = Rc::new(Root { term, process, started_at: world.tasks.now(), is_cancelled, has_ended, incarnation });
     world.roots.borrow_mut().push(root.clone());
     let mut disk = machine.disk.borrow_mut();
     (disk.root, disk.folder.exists, disk.folder.has_had_root) = (Some(root.clone()), true, true);
@@ -66,6 +67,14 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: Start
         life.root.process.is_dead.set(true);
     });
     root
+}
+
+/// The root that has the run, if it is the only one that lives, and has yet to end it.
+pub fn at_work(world: &World) -> Option<Rc<Root>> {
+    let roots = world.roots.borrow();
+    let [root] = Vec::from_iter(roots.iter().filter(|root| !root.process.is_dead.get()))[..] else { return None };
+    let is_last = root.incarnation.get() > 0 && Rc::ptr_eq(root, roots.last()?);
+    (is_last && !root.has_ended.get()).then(|| root.clone())
 }
 
 impl Life {
@@ -173,6 +182,7 @@ impl Life {
 
     fn save_ending(&self, outcome: Outcome, cause: Option<Cause>, refusal: Option<Refusal>, owes_finally: bool) {
         self.world.tell(format!("the root in {} ends as {:?}: {}", self.root.term, outcome.status, outcome.message));
+        self.root.has_ended.set(true);
         let time = 1e9 + self.world.tasks.now().as_secs_f64();
         self.machine.disk.borrow_mut().ending = Some(RootEnding { time, outcome, cause, owes_finally, refusal });
     }

@@ -40,6 +40,7 @@ async fn forgotten_term(world: &Rc<World>, machine: &Rc<Machine>, row: &Row) -> 
 async fn cancel(world: &Rc<World>, machine: &Rc<Machine>, row: Row) {
     world.tell("a cancel is sent");
     world.promises.was_cancelled.set(true);
+    let (at_work, restores) = (root::at_work(world), world.restores.get());
     let note = async |row: &Row| _ = world.ask_store(machine, || world.cancel_note.replace(Some(Stage::of(row)))).await;
     if !row.run.status.is_over() {
         note(&row).await;
@@ -54,6 +55,10 @@ async fn cancel(world: &Rc<World>, machine: &Rc<Machine>, row: Row) {
         rows::cancel(db, "one that is gone at once", RUN, may_have_begun)
     };
     let (changed, _) = world.change_row(machine, cancel).await;
+    if let Some((before, after)) = at_work.zip(root::at_work(world)) {
+        let is_missed = Rc::ptr_eq(&before, &after) && !changed.run.cancelling && row.tenure().is_later(&after.term);
+        assert!(!is_missed || restores != world.restores.get(), "a cancel missed the root of a forgotten resume");
+    }
     if changed.run.cancelling || changed.run.status == RunStatus::Ended(Status::Cancelled) {
         if Stage::of(&changed) != Stage::of(&row) {
             note(&changed).await;
