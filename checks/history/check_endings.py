@@ -5,7 +5,17 @@ import signal
 from collections.abc import Iterator
 from itertools import pairwise
 
-from kinds import CANCELS, ENGINE_LOSSES, HARMFUL, MOVES, REWINDS, ROOT_KILLS, SERVICE_FAULTS, STORE_FAULTS
+from kinds import (
+    CANCELS,
+    ENGINE_LOSSES,
+    HARMFUL,
+    MOVES,
+    REWINDS,
+    ROOT_KILLS,
+    SERVICE_FAULTS,
+    STORE_ABSENCES,
+    STORE_FAULTS,
+)
 from record import STATE_IN_BUCKET, Fault, History, Json, Root
 
 STATUSES = {0: "succeeded", 1: "failed", 2: "invalid", 3: "no_engine", 4: "diverged", 5: "over_limit", 130: "cancelled"}
@@ -34,8 +44,6 @@ STORING_SLACK_SECONDS = 1.0
 _HALTS = SERVICE_FAULTS | {"freeze_root", "root_paused", "root_paused_briefly", "root_power_loss"}
 # And these, if the run needs object storage.
 _STORAGE_HALTS = STORE_FAULTS | {"root_destroyed", "root_cut_off", "root_cut_off_briefly"}
-# These keep the store's answers from the root.
-_STORE_ABSENCES = (STORE_FAULTS - {"store_split"}) | {"root_cut_off", "root_cut_off_briefly"}
 _BOOT_SECONDS = 2.0
 
 
@@ -177,7 +185,7 @@ def _state_was_out_of_reach(history: History, root: Root) -> bool:
     return any(
         pause.until - max(pause.time, root.started) > lease
         and pause.time + soonest < finish["time"] < pause.until + latest
-        for pause in history.faults_of(_STORE_ABSENCES)
+        for pause in history.faults_of(STORE_ABSENCES)
     )
 
 

@@ -5,8 +5,8 @@ import re
 from collections.abc import Iterator
 
 from check_engines import restarted
-from kinds import BYSTANDERS, GENTLE, MOVES
-from record import History, Json
+from kinds import BYSTANDERS, GENTLE, MOVES, STORE_ABSENCES
+from record import STATE_IN_BUCKET, History, Json
 
 # How long an essential subgraph waits before it takes an engine that doesn't wait for a child.
 PATIENCE_SECONDS = 2.0
@@ -19,6 +19,10 @@ def no_false_death(history: History) -> Iterator[str]:
     """Resets, short pauses, moves and faults on daemons lose no engine. Without moves, no command restarts."""
     kinds = {fault.kind for fault in history.faults}
     if not kinds <= GENTLE | MOVES | BYSTANDERS or "poison" in history.traits:
+        return
+    # A root must stop its engines once the last answer of its state's store is a lease old.
+    longest = max((fault.until - fault.time for fault in history.faults_of(STORE_ABSENCES)), default=0)
+    if STATE_IN_BUCKET in history.traits and longest > history.settings.lease:
         return
     may_restart = {"work[1]"} if "keep_going" in history.traits else set()
     # `retries_are_exact` counts these.

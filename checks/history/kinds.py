@@ -20,6 +20,8 @@ REWINDS = frozenset({"older_state", "shortened_journal"})
 HARMFUL = ENGINE_LOSSES | ROOT_KILLS | ROOT_ABSENCES | CLOSE_CALLS | CANCELS
 HARMFUL |= {"kill_guard", "strike_on_unknown_engine", "split"}
 STORE_FAULTS = frozenset({"store_paused", "store_cut_off", "store_split", "root_store_split"})
+# These keep the store's answers from the root.
+STORE_ABSENCES = (STORE_FAULTS - {"store_split"}) | {"root_cut_off", "root_cut_off_briefly"}
 NETWORK = frozenset({"reset", "reset_all", "blink", "partition", "cut_off_parent"})
 SERVICE_FAULTS = frozenset({"kill_service", "freeze_service", "stop_service"})
 # These hit nothing that a running subgraph needs, so they may only make it wait.

@@ -212,7 +212,8 @@ def read_traces(path: Path) -> list[Trace]:
 
 
 def stdout_offset(stderr: bytes) -> int:
-    named = re.search(rb"stdout continues from offset (\d+)", stderr)
+    """Where the process began to print. One that carries on after an outage of its store prints to the same file."""
+    named = re.search(rb"stdout continues from offset (\d+)", stderr.partition(b"so the run has stopped")[0])
     return int(named[1]) if named else 0
 
 

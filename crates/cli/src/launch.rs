@@ -3,8 +3,9 @@
 use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
+use crate::returning::WayBack;
 use offshoot_core::{Outcome, Secrets, Status};
-use offshoot_engine::{EventFile, Launch, LogReader, Orchestrator, Root};
+use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
@@ -93,6 +94,7 @@ pub struct Ready {
     secrets: Secrets,
     orchestrator: Orchestrator,
     events: Option<EventFile>,
+    way_back: Option<WayBack>,
 }
 
 impl Prepared {
@@ -129,6 +131,7 @@ impl Prepared {
 
     fn open_all(self, state: &Path, resumed: bool) -> Result<Ready> {
         self.check_not_superseded()?;
+        let way_back = WayBack::of(&self, state);
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
         if let Some(place) = record.sent_secrets.iter().find(|place| briefing.is_some() && !sent.contains_key(*place)) {
@@ -158,7 +161,7 @@ impl Prepared {
             EventFile::open_copy(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))))
         };
         let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
-        Ok(Ready { prepared: self, secrets, orchestrator, events })
+        Ok(Ready { prepared: self, secrets, orchestrator, events, way_back })
     }
 }
 
@@ -191,7 +194,7 @@ impl Ready {
 
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
-        let Self { prepared, secrets, orchestrator, events } = self;
+        let Self { prepared, secrets, orchestrator, events, way_back } = self;
         let (group, step_seed) = (prepared.place().cloned(), prepared.record.step_seed());
         let fence = group.as_ref().map(|place| place.member.number);
         let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
@@ -234,6 +237,7 @@ impl Ready {
             secret_history,
             was_given_login: record.arguments.iter().any(|argument| offshoot_run::secrets::has_login(argument)),
             ended,
+            may_return: way_back.is_some(),
             secrets,
             orchestrator,
             events,
@@ -268,11 +272,16 @@ impl Ready {
             seed: options.local.seed.unwrap_or_else(|| fastrand::u64(..)),
             listen: options.listen,
         };
-        let outcome = root.run(launch).map_err(Error::from);
+        let finish = root.run(launch).map_err(Error::from);
         if let Some(progress) = progress {
-            progress.finish(outcome.as_ref().is_ok_and(|outcome| outcome.status == Status::Succeeded));
+            progress.finish(matches!(&finish, Ok(Finish::Ended(outcome)) if outcome.status == Status::Succeeded));
         }
-        outcome
+        Ok(match finish? {
+            Finish::Ended(outcome) => outcome,
+            Finish::Return { incarnation } => {
+                way_back.expect("only then may it return").take(state, incarnation).outcome()
+            }
+        })
     }
 }
 

@@ -16,6 +16,7 @@ mod next_step;
 mod own_run;
 mod progress;
 mod relative_names;
+mod returning;
 mod state;
 mod token;
 

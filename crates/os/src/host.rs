@@ -53,6 +53,14 @@ pub fn follow_program(program: impl AsRef<OsStr>) -> PathBuf {
     if is_gone { RUNNING.into() } else { program.into() }
 }
 
+/// Replaces this process's program, and returns only if it can't. Windows never can.
+pub fn become_program(command: &mut std::process::Command) -> std::io::Error {
+    #[cfg(unix)]
+    return std::os::unix::process::CommandExt::exec(command);
+    #[cfg(not(unix))]
+    return (command, std::io::ErrorKind::Unsupported).1.into();
+}
+
 /// Keeps processes of the same user out of this one's memory and open files, and blanks these variables in the copy of
 /// its environment that the system shows. Call it before any thread starts.
 pub fn keep_to_itself(variables: &[&str]) {

@@ -103,6 +103,12 @@ pub fn gather(program: &Program, arguments: &[Value], base: Option<&Path>) -> Re
     Ok((sent, absent))
 }
 
+/// Whether none comes from a pipe or the like.
+pub fn can_be_read_again(program: &Program, arguments: &[Value], base: &Path) -> bool {
+    places(program, arguments)
+        .all(|(_, place)| place.to_text().strip_prefix("file:").is_none_or(|it| base.join(it).is_file()))
+}
+
 pub fn are_all_sent(program: &Program, arguments: &[Value], sent: &Sent) -> bool {
     places(program, arguments).all(|(_, place)| sent.contains_key(&place.to_text()))
 }

@@ -14,6 +14,11 @@ pub fn has_met_outage() -> bool {
     HAS_MET_OUTAGE.load(Relaxed)
 }
 
+/// The same since the last such call, for a process that only waits for the store.
+pub fn take_outage() -> bool {
+    HAS_MET_OUTAGE.swap(false, Relaxed)
+}
+
 pub(crate) fn note_giving_up(trouble: &Trouble) {
     HAS_MET_OUTAGE.fetch_or(!matches!(trouble, Trouble::Lasting(_)), Relaxed);
 }

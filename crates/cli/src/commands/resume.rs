@@ -3,6 +3,7 @@
 use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
+use crate::returning::Returned;
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Refused, Successor};
@@ -45,6 +46,8 @@ pub struct Answers {
     /// If the run's `stdin()` had ended, wait for the end of the pipe that `resume` is given, and compare the two
     #[arg(long)]
     compare_stdin: bool,
+    #[command(flatten)]
+    returned: Returned,
 }
 
 pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
@@ -54,6 +57,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         let finish = |path: &Path| EventFile::open_copy(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }
+    let has_returned = args.answers.returned.returns_after.is_some();
     let outcome = args
         .served
         .briefing(state)
@@ -62,6 +66,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             resume(state, args.options, args.answers, briefing, ended, treatments)
         })
         .map_err(|error| args.served.allow_for_cancel(error))
+        // `invalid` would say that nothing ran.
+        .map_err(
+            |it| if has_returned && it.status == Status::Invalid { Error { status: Status::Failed, ..it } } else { it },
+        )
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, None, error))
         .map_err(|error| advise(error, state, &args.served))?;
@@ -102,7 +110,7 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
 pub fn resume(
     state: &Path,
     given: GivenOptions,
-    Answers { again, stdout_offset, empty_stdin, compare_stdin }: Answers,
+    Answers { again, stdout_offset, empty_stdin, compare_stdin, returned }: Answers,
     briefing: Option<Briefing>,
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
@@ -111,7 +119,9 @@ pub fn resume(
         let program = record.sources.compile(&treatments.detached())?;
         record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program)).map(|()| program)
     };
-    let (mut successor, mut record, program) = Successor::new(state, given.parse()?.timeout, compile)?;
+    let (mut successor, mut record, program) =
+        Successor::new(state, returned.time_left().or(given.parse()?.timeout), compile)?;
+    successor.returns_after = returned.returns_after;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
     successor.accepts_empty_input = empty_stdin;
     successor.compares_pipe = compare_stdin;
@@ -135,7 +145,8 @@ pub fn resume(
     }
     let mut merged = record.latest_options(state)?;
     let changed = merged.override_with(given);
-    let options = offshoot_run::Options { again, ..merged.parse()? };
+    let mut options = offshoot_run::Options { again, ..merged.parse()? };
+    options.timeout = returned.time_left().or(options.timeout);
     if options.keep_going != record.options.parse()?.keep_going {
         return Err(Error::invalid("`resume` can't change --keep-going, which decides what a run stores"));
     }

@@ -127,14 +127,75 @@ fn a_root_that_cannot_reach_its_state_stops_but_one_that_was_only_paused_carries
         assert_eq!(first.0.try_wait().unwrap(), None, "{}", place.read("said"));
 
         *is_cut.write().unwrap() = true;
-        assert_eq!(exit_code(&mut first), Some(1));
-        assert_contains(place.read("said"), "couldn't be reached for a whole --lease");
+        await_stop(&place);
         let ticks = place.read("a.ticks");
+        signal(first.0.id(), "TERM");
+        assert_eq!(exit_code(&mut first), Some(130));
         *is_cut.write().unwrap() = false;
         assert_contains(place.command(&["status", state], 0).0, "interrupted");
         assert_eq!((place.read("a.ticks"), &*place.read("a.cleaned")), (ticks, ""));
         place.release("a");
         place.command(&["resume", state], 0);
+    });
+}
+
+fn await_stop(place: &Service) {
+    eventually("the root to stop", || place.read("said").contains("so the run has stopped").then_some(()));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_plain_run_carries_on_with_its_secret_when_its_store_is_back() {
+    seaweed::with_bucket(|| {
+        let (mut place, state) = (Service::stopped(), "s3://test/back-again");
+        let is_cut = reach_store_through_relay(&mut place);
+        place.environment.push(("WORD", "open sesame".into()));
+        place.write("p.flow", &CLEANING.replace("out: String", "out: String, word: Secret"));
+        place.write("a.hold", "");
+        let words = ["run", "p.flow", &place.gate("a"), "out=out", "word=env:WORD", "--lease=3s", "--events=events"];
+        let mut root = root(&place, &[&words[..], &["--state", state]].concat());
+        place.await_starts("a", 1);
+        *is_cut.write().unwrap() = true;
+        await_stop(&place);
+        place.release("a");
+        *is_cut.write().unwrap() = false;
+        assert_eq!(exit_code(&mut root), Some(0), "{}", place.read("said"));
+        assert_eq!([place.read("out"), place.read("a.cleaned")], ["early\nlate\n", "succeeded\n"]);
+        assert_eq!(place.read("events").matches("run_finished").count(), 1);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_plain_run_that_was_resumed_elsewhere_in_an_outage_is_not_taken_back() {
+    seaweed::with_bucket(|| {
+        let (mut place, other, state) = (Service::stopped(), Service::stopped(), "s3://test/gone-meanwhile");
+        let is_cut = reach_store_through_relay(&mut place);
+        let mut first = start_held(&place, state, "s3://test/gone-meanwhile.out", &["--lease=3s"]);
+        *is_cut.write().unwrap() = true;
+        await_stop(&place);
+        let mut second = root(&other, &["resume", state]);
+        place.await_starts("a", 2);
+        *is_cut.write().unwrap() = false;
+        assert_eq!(exit_code(&mut first), Some(1));
+        assert_contains(place.read("said"), "another root has taken over");
+        // As if that had come just after the first root's last look.
+        assert_contains(place.command(&["resume", state, "--returns-after=1"], 1).1, "another root has taken over");
+        place.release("a");
+        assert_eq!(exit_code(&mut second), Some(0));
+        assert_eq!((place.starts("a"), &*place.read("a.cleaned")), (2, "succeeded\n"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_plain_run_waits_for_its_store_only_until_its_timeout() {
+    seaweed::with_bucket(|| {
+        let mut place = Service::stopped();
+        let is_cut = reach_store_through_relay(&mut place);
+        let mut root = start_held(&place, "s3://test/never-back", "out", &["--lease=3s", "--timeout=30s"]);
+        *is_cut.write().unwrap() = true;
+        assert_eq!(exit_code(&mut root), Some(5), "{}", place.read("said"));
     });
 }
 

@@ -8,7 +8,7 @@ use super::ownership::{Loss, Watch};
 use super::records::Records;
 use super::reporting::{self, Notice, Outbox, Report};
 use super::standing::{self, Standing};
-use super::{Launch, Orchestrator, Ports, Refused, Root, Scratch, journal};
+use super::{Finish, Launch, Orchestrator, Ports, Refused, Root, Scratch, journal};
 use crate::commands;
 use crate::driver::{Driver, Ending, Wiring};
 use crate::intermittent::{self, Sender};
@@ -28,7 +28,7 @@ use offshoot_treatment::Fault;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 /// Each incarnation of the root numbers its engines within a range of its own.
@@ -60,6 +60,7 @@ pub struct Live {
     /// Commands' outputs may then hold one, so a success leaves none in the state.
     has_secrets: bool,
     has_login: bool,
+    may_return: bool,
     past: Option<PastFile>,
     /// Otherwise it is written only for long items.
     is_past_due: bool,
@@ -294,6 +295,7 @@ impl Live {
                 has_finally,
                 has_secrets,
                 has_login,
+                may_return: launch.may_return,
                 past,
                 is_past_due,
                 earlier,
@@ -303,7 +305,7 @@ impl Live {
         ))
     }
 
-    pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch) -> Outcome {
+    pub fn run(self, root: &mut Root, wiring: Wiring, scratch: &Scratch, timeout_at: Option<Instant>) -> Finish {
         let Self {
             driver,
             local,
@@ -321,6 +323,7 @@ impl Live {
             has_finally,
             has_secrets,
             has_login,
+            may_return,
             past,
             is_past_due,
             earlier,
@@ -336,7 +339,7 @@ impl Live {
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
-        let loss = ownership.loss(own.as_ref().map(|outcome| outcome.status));
+        let mut loss = ownership.loss(own.as_ref().map(|outcome| outcome.status), may_return);
         let outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
         let engine_seconds = core.engine_seconds(offshoot_os::now());
         let (mut outcome, added_engine_seconds) = earlier.complete(Outcome { engine_seconds, ..outcome });
@@ -358,10 +361,37 @@ impl Live {
                 (None, None) => client.leave().await,
             }
         };
-        root.process.runtime().block_on(async {
-            tokio::join!(runner.shutdown(loss.is_none()), engines, root.presence().control.close())
-        });
+        let awaits_store = may_return && loss == Some(Loss::OutOfTouch) && !root.reception.is_cancelled();
+        let close_control = async |is_due: bool| {
+            if is_due {
+                root.presence().control.close().await;
+            }
+        };
+        root.process
+            .runtime()
+            .block_on(async { tokio::join!(runner.shutdown(loss.is_none()), engines, close_control(!awaits_store)) });
         drop(local);
+        let mut returns = false;
+        if awaits_store {
+            root.reception.disconnect();
+            let impatience = || match timeout_at {
+                _ if root.reception.is_cancelled() => Some((Status::Cancelled, "was cancelled")),
+                Some(time) if time <= Instant::now() => Some((Status::OverLimit, "reached its --timeout")),
+                _ => None,
+            };
+            let standing_loss = ownership.await_store(&root.place, || impatience().is_some());
+            root.process.runtime().block_on(close_control(true));
+            match (standing_loss, impatience()) {
+                (Some(Loss::Replaced), _) => {
+                    (loss, outcome.message) = (standing_loss, Loss::Replaced.outcome().message)
+                }
+                (_, Some((status, how))) => {
+                    (outcome.status, outcome.message) =
+                        (status, format!("the run {how} while its state was out of reach"));
+                }
+                _ => returns = standing_loss.is_none(),
+            }
+        }
         let is_confidential = has_secrets || has_login || root.store.has_read_login();
         cache.close(outcome.status != Status::Succeeded || !is_confidential);
         let is_whole = outcome.status == Status::Succeeded && root.store.incarnation() == 1;
@@ -419,7 +449,7 @@ impl Live {
         {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
-        root.events.close(outcome.clone(), added_engine_seconds);
+        root.events.close((!returns).then(|| outcome.clone()), added_engine_seconds);
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}
@@ -430,7 +460,7 @@ impl Live {
         if let Some(Err(error)) = term.filter(|_| loss.is_none() && cause.is_none()).map(|term| term.end(&outcome)) {
             crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
         }
-        outcome
+        if returns { Finish::Return { incarnation: root.store.incarnation() } } else { Finish::Ended(outcome) }
     }
 }
 

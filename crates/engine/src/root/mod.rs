@@ -160,6 +160,16 @@ pub struct Launch {
     pub bulletin: Option<PathBuf>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
+    /// Its caller can act on [`Finish::Return`].
+    pub may_return: bool,
+}
+
+pub enum Finish {
+    Ended(Outcome),
+    /// The root has stopped for an outage of its store, which is over. Nobody has taken the run, so a new process is to.
+    Return {
+        incarnation: u32,
+    },
 }
 
 pub enum Orchestrator {
@@ -184,6 +194,8 @@ pub struct Successor {
     pub accepts_empty_input: bool,
     /// As `resume --compare-stdin`.
     pub compares_pipe: bool,
+    /// The incarnation that has asked for this root by [`Finish::Return`]. It replaces no later one.
+    pub returns_after: Option<u32>,
 }
 
 impl Successor {
@@ -213,6 +225,7 @@ impl Successor {
                 pipe_reader: Default::default(),
                 accepts_empty_input: false,
                 compares_pipe: false,
+                returns_after: None,
             },
             record,
             accepted,
@@ -249,6 +262,13 @@ impl Successor {
         let (is_first_ask, has_heir) = (Cell::new(true), Cell::new(false));
         let announce = || url.filter(|_| must_announce).map_or(Ok(()), offshoot_run::take_overs::announce);
         let is_our_term = || {
+            if let Some(own) = self.returns_after
+                && offshoot_storage::last_root(&state)
+                    .map_err(|error| Fault::Failed(error.to_string()))?
+                    .is_some_and(|(_, last)| last > own)
+            {
+                return Err(Fault::Failed(ownership::Loss::Replaced.outcome().message));
+            }
             let is_ours = match url.filter(|_| is_first_ask.replace(false)) {
                 Some(url) => announce()
                     .and_then(|()| term.map_or_else(|| term::succeed_by_hand(url).map(|()| true), Term::succeed))?,
@@ -386,15 +406,17 @@ impl Root {
 
     /// Returns once the run has ended and its engines, commands and scratch data are gone. An error means that nothing
     /// ran. The process must then exit, which ends any treatment that is still blocked.
-    pub fn run(mut self, launch: Launch) -> Result<Outcome, Refused> {
+    pub fn run(mut self, launch: Launch) -> Result<Finish, Refused> {
         let scratch = Scratch::prepare(launch.scratch.as_deref(), &self.state);
         let timeout = launch.settings.timeout;
         end_patience_after(timeout);
         let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| scratch.remove())?;
         // The core's own clock comes first, so that the run ends by its timeout and not by a request's.
-        let outcome = within(timeout.map(|it| it.saturating_add(CORE_LEAD)), || live.run(&mut self, parts, &scratch));
+        let timeout_at = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let finish =
+            within(timeout.map(|it| it.saturating_add(CORE_LEAD)), || live.run(&mut self, parts, &scratch, timeout_at));
         self.store.close();
-        Ok(outcome)
+        Ok(finish)
     }
 }
 

@@ -3,8 +3,9 @@
 use crate::driver::Driver;
 use offshoot_core::{Leases, Outcome, Status};
 use offshoot_run::take_overs::Bulletin;
+use offshoot_s3::limits::{has_met_outage, take_outage};
 use offshoot_storage::{Ownership, Store};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -13,6 +14,7 @@ use tokio::runtime::Handle;
 const LEASE_MIN: Duration = Duration::from_secs(1);
 /// How long a root that has failed anyway asks whether it was replaced.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
+const RETURN_LOOK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Loss {
@@ -92,15 +94,33 @@ impl Watch {
 
     /// `own` is how the core ended, if it did so by itself. A root that was replaced may fail in any way before it
     /// finds that out, as when its successor has published a file that it had staged.
-    pub fn loss(&self, own: Option<Status>) -> Option<Loss> {
+    pub fn loss(&self, own: Option<Status>, may_return: bool) -> Option<Loss> {
         match own {
             None => self.loss.get().copied(),
             Some(Status::Succeeded | Status::Cancelled) => None,
             Some(_) => match self.store.ownership(LAST_PATIENCE) {
                 Ownership::Replaced => Some(Loss::Replaced),
                 Ownership::Doubled => Some(Loss::Doubled),
+                // With a long lease, a request gives up first.
+                Ownership::Unknown if may_return && has_met_outage() => Some(Loss::OutOfTouch),
                 Ownership::Ours | Ownership::Unknown => None,
             },
         }
+    }
+
+    /// For a root that has stopped, since it was out of touch. It waits for as long as the store's trouble may pass, or until
+    /// `gives_up`. Gives the loss that stands, or none if the run is still this root's.
+    pub fn await_store(&self, state: &Path, gives_up: impl Fn() -> bool) -> Option<Loss> {
+        crate::warn("the run's state is out of reach, so the run has stopped. It carries on when the store is back");
+        while !gives_up() {
+            take_outage();
+            match offshoot_storage::has_record(state).map(|_| self.store.ownership(self.lease)) {
+                Ok(Ownership::Ours) => return None,
+                Ok(Ownership::Replaced | Ownership::Doubled) => return Some(Loss::Replaced),
+                Err(_) if !take_outage() => break,
+                _ => std::thread::sleep(RETURN_LOOK_PERIOD),
+            }
+        }
+        Some(Loss::OutOfTouch)
     }
 }

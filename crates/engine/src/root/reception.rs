@@ -93,6 +93,11 @@ impl Reception {
         }
         state.core = Some(Core { driver, store, is_served });
     }
+
+    /// For a root that lives on without its core.
+    pub fn disconnect(&self) {
+        self.0.lock().core = None;
+    }
 }
 
 impl Core {

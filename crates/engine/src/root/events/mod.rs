@@ -112,9 +112,11 @@ impl Events {
     }
 
     /// Adds the last event.
-    pub fn close(&self, outcome: Outcome, added_engine_seconds: f64) {
+    pub fn close(&self, outcome: Option<Outcome>, added_engine_seconds: f64) {
         let mut backlog = self.0.backlog.lock();
-        Line::run_finished(offshoot_run::as_parked(outcome), added_engine_seconds).encode(&mut backlog.lines);
+        if let Some(outcome) = outcome {
+            Line::run_finished(offshoot_run::as_parked(outcome), added_engine_seconds).encode(&mut backlog.lines);
+        }
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
         self.wake_writer(backlog);
@@ -148,7 +150,7 @@ impl Events {
     /// Waits for lines, and swaps them for these. Says whether the backlog has closed, unless none came.
     fn take(&self, lines: &mut Vec<u8>) -> Option<bool> {
         let mut backlog = self.0.backlog.lock();
-        while !backlog.has_lines() {
+        while !backlog.has_lines() && !backlog.closed {
             match backlog.progress.next_due() {
                 Some(due) => _ = self.0.added.wait_until(&mut backlog, due),
                 None if self.0.added.wait_for(&mut backlog, idle_time_max()).timed_out() => return None,
@@ -244,7 +246,7 @@ mod tests {
         let (opened, events) = (EventFile::open(file.path(), true).unwrap(), Events::default());
         assert!(EventFile::open(file.path(), false).is_err());
         events.add(Event::EngineLost { engine: 1_000_000_001, reason: "a \"b\"\n".into() }.into());
-        events.close(Outcome::new(Status::NoEngine, "none"), 0.0);
+        events.close(Some(Outcome::new(Status::NoEngine, "none")), 0.0);
         events.add(Event::EngineFinished { engine: 1 }.into());
         events.write_to(vec![opened], |error| panic!("{error}")).now_or_never().unwrap();
 
