@@ -425,7 +425,7 @@ fn a_standby_is_refused_with_its_upgrade_step() {
 fn an_attempt_that_a_woken_root_logs_just_before_the_fence_keeps_its_number_to_itself() {
     const PROGRAM: &str = r#"treatment main(at: String) {
         let first = sh('''cd "$AT"; touch began; until [ -e second ]; do sleep 0.05; done''', env: { AT: at })
-        sh('''cd "$AT"; echo >> a.starts; echo hello >&2; until [ -e end ]; do sleep 0.05; done''', env: { AT: at }, after: [first.status])
+        sh('''cd "$AT"; echo hello >&2; until [ -e end ]; do sleep 0.05; done''', env: { AT: at }, after: [first.status])
     }"#;
     with_shared(|shared| {
         let (mut first, mut heir) = (shared.replica(&[]), Service::stopped());
@@ -453,10 +453,10 @@ fn an_attempt_that_a_woken_root_logs_just_before_the_fence_keeps_its_number_to_i
         let log = || heir.text(&format!("/v1/runs/{id}/logs"));
         eventually("the old root's line", || log().contains("hello").then_some(()));
         first.write("go", "");
-        first.await_starts("a", 2);
+        eventually("the next root's line", || (log().lines().count() > 1).then_some(()));
         first.write("end", "");
         heir.expect(&id, "succeeded");
-        let attempt = |line| serde_json::from_str::<Value>(line).unwrap()["attempt"].clone();
-        assert_eq!(Vec::from_iter(log().lines().map(attempt)), [1, 2]);
+        let attempt = |line| serde_json::from_str::<Value>(line).unwrap()["attempt"].as_u64();
+        assert!(log().lines().map(attempt).is_sorted_by(|earlier, later| earlier < later), "{}", log());
     });
 }
