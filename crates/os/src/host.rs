@@ -58,7 +58,7 @@ pub fn become_program(command: &mut std::process::Command) -> std::io::Error {
     #[cfg(unix)]
     return std::os::unix::process::CommandExt::exec(command);
     #[cfg(not(unix))]
-    return (command, std::io::ErrorKind::Unsupported).1.into();
+    std::io::Error::other(format!("this system can't replace a process by {:?}", command.get_program()))
 }
 
 /// Keeps processes of the same user out of this one's memory and open files, and blanks these variables in the copy of
