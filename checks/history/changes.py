@@ -32,7 +32,6 @@ _CHANGED_AFTER = {
     "c1bc4a6": {
         "`image`": [r"\bimage\s*:"],
         "an engine's `memory` or `disk`": [r"\b(memory|disk)\s*:"],
-        "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
         "`read_files` or `read_git` beside commands and `on`": [r"\bread_(files|git)\(", _COMMAND, r"\bon \w"],
         "`read` beside `skip`": [r"\bread\(", r"\bskip\("],
         "an `each` beside `live`": [r"\beach\(", r"\blive:"],
@@ -49,6 +48,7 @@ _CHANGED_AFTER = {
         "a script with a pipeline, a job or a substitution that may hide a failure": [
             _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|=[^\n]*\$\((?!\())"
         ],
+        "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
         "`after`": [r"after\s*:"],
         "`try`, `keep_going` or `stop_early`": [r"\btry \{|\b(keep_going|stop_early):"],
         "`gunzip`, `unzstd` or `tar`": [r"\b(gunzip|unzstd|tar)\("],

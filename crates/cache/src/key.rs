@@ -176,6 +176,11 @@ mod tests {
     }
 
     #[test]
+    fn a_preference_is_in_no_key() {
+        assert_eq!(json!(Needs { prefer: vec!["spot".into()], ..Needs::default() }), json!(Needs::default()));
+    }
+
+    #[test]
     fn all_that_can_change_a_result_gives_a_key_of_its_own() {
         let changes: &[fn(&mut Case)] = &[
             |_| {},

@@ -24,6 +24,7 @@ pub struct Want {
     pub items: Vec<u64>,
     /// Its subgraph's place in the program. A step never needs the output of one whose path sorts after its own.
     pub path: Vec<u64>,
+    #[serde(with = "offshoot_graph::with_preference")]
     pub needs: Needs,
     /// A pool's second or later engine, or a move. The run can finish without it, so it never ends the run as
     /// `no_engine`, and is given back first.
@@ -156,10 +157,10 @@ fn image_name(needs: &Needs) -> Option<&str> {
     needs.image.as_ref()?.split('@').next()
 }
 
-/// Whether an engine with `needs` has every tag in `among`, its `os`, `arch` and `image` if given, and GPUs if it has any.
+/// Whether an engine with `needs` has or prefers every tag in `among`, its `os`, `arch` and `image` if given, and GPUs if it has any.
 /// Every engine is among the default.
 pub fn is_among(needs: &Needs, among: &Needs) -> bool {
-    among.tags.iter().all(|tag| needs.tags.contains(tag))
+    among.tags.iter().all(|tag| needs.tags.contains(tag) || needs.prefer.contains(tag))
         && (among.os.is_none() || among.os == needs.os)
         && (among.arch.is_none() || among.arch == needs.arch)
         && (among.image.is_none() || image_name(among) == image_name(needs))

@@ -370,3 +370,35 @@ fn a_machine_is_shunned_before_the_replacement_of_its_engine_is_asked_for() {
     story.broker.lost(story.now, &[lost]);
     assert_eq!(story.decisions()[0], Decision::Order(Order::Shun { engine: lost }));
 }
+
+fn preferring_spot(id: u64) -> Want {
+    Want { needs: Needs { prefer: vec!["spot".into()], ..Needs::default() }, ..item(id, ROOT, id) }
+}
+
+fn tags_asked_for(decisions: &[Decision]) -> Vec<(u64, String)> {
+    let tags = |decision: &Decision| match decision {
+        Decision::Order(Order::Start { engine, needs, .. }) => Some((*engine, needs.tags.join(","))),
+        _ => None,
+    };
+    decisions.iter().filter_map(tags).collect()
+}
+
+#[test]
+fn a_preference_is_dropped_after_a_refusal_or_a_short_wait_and_is_tried_again_later() {
+    let engine = ROOT + 1;
+    let refused = Notice::Refused { engine, reason: "no such host".into(), permanent: true };
+    let queued =
+        Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders: None, is_excused: false };
+    for (answer, seconds) in [(refused, 0), (queued, 2)] {
+        let mut story = Story::new();
+        story.broker.want(story.now, preferring_spot(1));
+        assert_eq!(tags_asked_for(&story.decisions()), [(engine, "spot".into())]);
+        let decisions = Some(story.notice(answer)).filter(|it| !it.is_empty()).unwrap_or_else(|| story.wait(10));
+        assert_eq!((tags_asked_for(&decisions), story.now.as_secs()), (vec![(engine + 1, String::new())], seconds));
+        assert!(story.broker.arrived(story.now, engine + 1));
+        assert_eq!(story.decisions(), [Decision::Assign { want: 1, engine: engine + 1 }]);
+        assert_eq!(story.wait(31), []);
+        story.broker.want(story.now, preferring_spot(2));
+        assert_eq!(tags_asked_for(&story.decisions()), [(engine + 2, "spot".into())]);
+    }
+}

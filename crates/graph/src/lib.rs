@@ -38,7 +38,7 @@ pub use file::{EachItem, FileForm, FileHeader, FileKind, FileLayout, FileNotes, 
 pub use function::Function;
 pub use image::Image;
 pub use location::{Location, ObjectUrl};
-pub use needs::{Needs, NeedsExpr, Platform, architecture, own_architecture};
+pub use needs::{Needs, NeedsExpr, Platform, architecture, own_architecture, with_preference};
 pub use piece::Piece;
 pub use program::{Graph, GraphId, Node, Op, Parameter, Place, Program, WireId};
 pub use release::Release;

@@ -21,9 +21,12 @@ pub struct Needs {
     pub arch: Option<String>,
     /// If it shares its one GPU, how much of that it needs.
     pub gpu_thousandths: Option<u64>,
+    /// Tags that are wanted but not needed, sorted. No key has them, so only [`with_preference`] serializes them.
+    #[serde(skip)]
+    pub prefer: Vec<String>,
 }
 
-/// [`Needs`] before it is evaluated. But for `tags`, each may give an optional value.
+/// [`Needs`] before it is evaluated. But for `tags` and `prefer`, each may give an optional value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NeedsExpr {
     pub tags: Option<Expr>,
@@ -35,6 +38,21 @@ pub struct NeedsExpr {
     pub image: Option<Expr>,
     pub arch: Option<Expr>,
     pub gpu_thousandths: Option<Expr>,
+    pub prefer: Option<Expr>,
+}
+
+/// For `#[serde(with)]`, on the way to and from a run's broker.
+pub mod with_preference {
+    use super::Needs;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(needs: &Needs, to: S) -> Result<S::Ok, S::Error> {
+        (needs, &needs.prefer).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Needs, D::Error> {
+        Deserialize::deserialize(from).map(|(needs, prefer)| Needs { prefer, ..needs })
+    }
 }
 
 /// The one name of a kind of processor that goes by several. It is the one that Kubernetes and images use.
@@ -72,7 +90,7 @@ impl std::fmt::Display for Platform {
 }
 
 impl Needs {
-    /// Of its tags, `os`, `arch` and `image` together. Every request for an engine carries them.
+    /// Of all its tags, `os`, `arch` and `image` together. Every request for an engine carries them.
     const TEXT_BYTES_MAX: usize = 1024;
 
     pub const WHOLE_GPU: u64 = 1000;
@@ -86,8 +104,22 @@ impl Needs {
         self.gpu_thousandths.filter(|_| self.gpus == Some(1)).map_or(Self::WHOLE_GPU, |it| it.clamp(1, Self::WHOLE_GPU))
     }
 
+    /// What an orchestrator is asked for: the preferred tags are either demanded or left out.
+    pub fn to_ask_for(&self, is_preferring: bool) -> Self {
+        let tags =
+            std::collections::BTreeSet::from_iter(self.tags.iter().chain(self.prefer.iter().filter(|_| is_preferring)));
+        Self { tags: tags.into_iter().cloned().collect(), prefer: Vec::new(), ..self.clone() }
+    }
+
     pub fn is_too_long(&self) -> bool {
-        self.tags.iter().chain(&self.os).chain(&self.arch).chain(&self.image).map(String::len).sum::<usize>()
+        self.tags
+            .iter()
+            .chain(&self.prefer)
+            .chain(&self.os)
+            .chain(&self.arch)
+            .chain(&self.image)
+            .map(String::len)
+            .sum::<usize>()
             > Self::TEXT_BYTES_MAX
     }
 }
@@ -112,11 +144,15 @@ impl NeedsExpr {
         let single = |expr| Ok(value(expr)?.as_ref().and_then(first_given));
         let text = |expr| Ok(single(expr)?.as_ref().map(Value::to_text));
         let amount = |what, expr| single(expr)?.map(|amount| amount.at_least(0, what)).transpose();
-        let mut tags: Vec<String> = value(&self.tags)?.iter().flat_map(Value::as_slice).map(Value::to_text).collect();
-        tags.sort();
-        tags.dedup();
+        let tags = |expr| {
+            let mut tags = Vec::from_iter(value(expr)?.iter().flat_map(Value::as_slice).map(Value::to_text));
+            tags.sort();
+            tags.dedup();
+            Ok::<_, EvalError>(tags)
+        };
         let needs = Needs {
-            tags,
+            tags: tags(&self.tags)?,
+            prefer: tags(&self.prefer)?,
             os: text(&self.os)?,
             arch: text(&self.arch)?.as_deref().map(architecture),
             image: text(&self.image)?,

@@ -49,16 +49,6 @@ const CHANGES: &[Change] = &[
         is_used: |run| run.has_option(&[Live, Once]) && run.commands().count() > 1,
     },
     Change { since: V0_3, what: "`image`", is_used: |run| run.asks_for("image", |needs| &needs.image) },
-    // Such settings are saved, and have gained `arch`.
-    Change {
-        since: V0_3,
-        what: "a named pool whose settings wait for a step",
-        is_used: |run| {
-            let is_settings = |fields: &[(String, Type)]| fields.iter().any(|(name, _)| name == "wanted_arch");
-            let mut wires = run.program.graphs.iter().flat_map(|graph| &graph.wires);
-            wires.any(|wire| matches!(wire, Shape::Block(Type::Record(fields)) if is_settings(fields)))
-        },
-    },
     // A run that passes one could be finished by neither release.
     Change {
         since: V0_3,
@@ -155,6 +145,16 @@ const CHANGES: &[Change] = &[
         since: V0_5,
         what: "`take` or `first` beside commands and a sink's result",
         is_used: |run| run.calls(&["take", "first"]) && run.has_commands() && reads_a_sink(run),
+    },
+    // Such settings are saved, and have gained `prefer`.
+    Change {
+        since: V0_5,
+        what: "a named pool whose settings wait for a step",
+        is_used: |run| {
+            let is_settings = |fields: &[(String, Type)]| fields.iter().any(|(name, _)| name == "wanted_arch");
+            let mut wires = run.program.graphs.iter().flat_map(|graph| &graph.wires);
+            wires.any(|wire| matches!(wire, Shape::Block(Type::Record(fields)) if is_settings(fields)))
+        },
     },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
     Change { since: V0_5, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },

@@ -270,7 +270,9 @@ impl Coordinator {
     }
 
     fn announce_gpu_shortage(&mut self, engines: &[(offshoot_graph::Needs, u32)]) {
-        let gpus = Vec::from_iter(engines.iter().map(|(needs, _)| needs).filter(|needs| needs.has_gpus()).cloned());
+        let gpus = Vec::from_iter(
+            engines.iter().map(|(needs, _)| needs).filter(|needs| needs.has_gpus()).map(|it| it.to_ask_for(false)),
+        );
         self.lacks_gpus = !gpus.is_empty();
         if self.lacks_gpus {
             let parents = self.members.values().filter(|member| !member.children.is_empty()).map(|it| it.peer);

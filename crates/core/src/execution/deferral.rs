@@ -46,7 +46,7 @@ impl Execution {
             {
                 let needs = Some(needs).filter(|needs| !self.single || needs.image.is_some())?;
                 let needs = self.evaluator(node).needs(needs).expect("they were evaluated when it began");
-                return Some(needs).filter(|needs| !self.single || needs.image.is_some());
+                return Some(needs.to_ask_for(false)).filter(|needs| !self.single || needs.image.is_some());
             }
         }
         match &self.frames[self.frames[self.nodes[id].frame].top].parent {

@@ -14,6 +14,9 @@ use offshoot_fleet::{RunnerId, Want};
 use offshoot_graph::Needs;
 use std::sync::Arc;
 
+/// Work that has been lost this often no longer asks for the tags that it prefers.
+const PREFERRING_LOSSES_MAX: u32 = 2;
+
 /// All that placement knows of what it places.
 #[derive(Clone, Debug)]
 pub(crate) struct Subgraph {
@@ -214,7 +217,10 @@ impl Placement {
     }
 
     /// Asks the root for an engine, in the name of a hand-off.
-    pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, needs: Needs, optional: bool) -> u64 {
+    pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, mut needs: Needs, optional: bool) -> u64 {
+        if self.hand_offs[hand_off].losses >= PREFERRING_LOSSES_MAX {
+            needs.prefer.clear();
+        }
         let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
         self.wants.insert(id, purpose);
         let Subgraph { name: subgraph, items, path, nests, followers, .. } = self.hand_offs[hand_off].subgraph.clone();

@@ -115,7 +115,7 @@ impl Placement {
     /// The root says with each beat which kinds of engine with GPUs can't be had.
     pub fn on_gpus_short(&mut self, kinds: &[Needs]) {
         let until = self.now + 2 * self.beat_interval();
-        let short = self.pools.iter().filter(|(_, pool)| kinds.contains(&pool.usage.needs));
+        let short = self.pools.iter().filter(|(_, pool)| kinds.contains(&pool.usage.needs.to_ask_for(false)));
         let is_news = short.clone().any(|(_, pool)| pool.thrift.unmet_until <= self.now);
         for id in Vec::from_iter(short.map(|(id, _)| id)) {
             let pool = &mut self.pools[id];
@@ -130,7 +130,8 @@ impl Placement {
 
     /// Has the pool with the least to do for each engine give one up, once its items there have finished.
     fn balance(&mut self, kind: &Needs, until: Time) {
-        let rivals = || self.pools.iter().filter(|(_, pool)| pool.usage.needs == *kind && !pool.is_mixed);
+        let rivals =
+            || self.pools.iter().filter(|(_, pool)| pool.usage.needs.to_ask_for(false) == *kind && !pool.is_mixed);
         if let Some((id, pool)) = rivals().find(|(_, pool)| self.now < pool.thrift.yields_until) {
             if pool.members.values().any(|member| member.is_retiring) {
                 self.pools[id].thrift.yields_until = until;

@@ -482,6 +482,7 @@ pub(crate) enum ToRoot {
     Want(Box<Want>),
     /// Replaces what the sender last said of the items that will want engines of this kind.
     Backlog {
+        #[serde(with = "offshoot_graph::with_preference")]
         needs: offshoot_graph::Needs,
         backlog: offshoot_fleet::Backlog,
     },

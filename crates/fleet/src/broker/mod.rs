@@ -12,6 +12,7 @@ mod deadline;
 mod giving_way;
 mod jam;
 mod pace;
+mod preferring;
 mod scarcity;
 mod schedule;
 mod stock;
@@ -389,6 +390,7 @@ impl Broker {
             (self.allocations.queue(needs).order.first().cloned().ok_or(()), size)
         });
         kinds.iter().for_each(|needs| self.supply(needs));
+        self.review_preferences();
         self.stock.kinds.retain(|needs, kind| !kind.is_empty() || !self.allocations.queue(needs).order.is_empty());
         self.stock.next_check().into_iter().for_each(|at| self.wake(at));
     }
@@ -448,6 +450,10 @@ impl Broker {
     fn failed(&mut self, engine: EngineId, reason: String, permanent: bool) {
         let Some(record) = self.stock.get(engine).filter(|record| record.stage < Stage::Idle) else { return };
         let (needs, stage, since) = (record.needs.clone(), record.stage, record.since);
+        if record.is_preferring {
+            self.stock.release(self.now, engine);
+            return self.make_do(&needs);
+        }
         self.stock.release(self.now, engine);
         let kind = self.stock.kind(&needs);
         if stage < Stage::Starting {

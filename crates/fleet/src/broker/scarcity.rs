@@ -59,6 +59,10 @@ impl Broker {
         let Some(record) = self.stock.get(engine).filter(|it| matches!(it.stage, Stage::Asked | Stage::Queued)) else {
             return;
         };
+        // A lack of what is only preferred is no shortage.
+        if record.is_preferring {
+            return;
+        }
         let is_new = record.stage == Stage::Asked;
         self.scarcity.limits_met.insert(shortage.among.clone());
         self.scarcity.crowded.insert(shortage.among.clone(), self.now + CROWDED_TIME);

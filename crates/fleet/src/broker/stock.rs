@@ -42,6 +42,8 @@ pub(super) struct Engine {
     /// When its lateness is next looked at.
     check_at: Option<Duration>,
     is_silent: bool,
+    /// Whether it was asked for with the tags that its kind prefers.
+    pub is_preferring: bool,
 }
 
 /// The orchestrator's word that it has no room.
@@ -96,6 +98,8 @@ pub(super) struct Kind {
     pub served_at: Duration,
     /// When it last waited for capacity that the run was seen to be freeing.
     pub excused_at: Duration,
+    /// Until then, it is asked for without the tags that it prefers.
+    pub makes_do_until: Duration,
 }
 
 impl Kind {
@@ -192,8 +196,18 @@ impl Stock {
     }
 
     fn add(&mut self, engine: EngineId, needs: &Needs, stage: Stage, since: Duration, priority: Priority) {
-        self.engines
-            .insert(engine, Engine { needs: needs.clone(), stage, since, priority, check_at: None, is_silent: false });
+        self.engines.insert(
+            engine,
+            Engine {
+                needs: needs.clone(),
+                stage,
+                since,
+                priority,
+                check_at: None,
+                is_silent: false,
+                is_preferring: false,
+            },
+        );
         self.kind(needs).engines[stage as usize].insert(engine);
     }
 
@@ -206,13 +220,24 @@ impl Stock {
         let engine = self.new_id();
         self.add(engine, needs, Stage::Asked, now, priority);
         self.note_fresh(now, engine);
-        self.decisions.push_back(Decision::Order(Order::Start { engine, needs: needs.clone(), priority }));
+        let kind = self.kind(needs);
+        let is_preferring = !needs.prefer.is_empty() && kind.makes_do_until <= now && !kind.is_short();
+        self.engines.entry(engine).and_modify(|record| record.is_preferring = is_preferring);
+        self.decisions.push_back(Decision::Order(Order::Start {
+            engine,
+            needs: needs.to_ask_for(is_preferring),
+            priority,
+        }));
     }
 
     pub fn prioritize(&mut self, engine: EngineId, priority: Priority) {
         if let Some(record) = self.engines.get_mut(&engine).filter(|record| record.priority != priority) {
             record.priority = priority;
-            self.decisions.push_back(Decision::Order(Order::Start { engine, needs: record.needs.clone(), priority }));
+            self.decisions.push_back(Decision::Order(Order::Start {
+                engine,
+                needs: record.needs.to_ask_for(record.is_preferring),
+                priority,
+            }));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Expr, Needs, NeedsExpr, Node, Op, Place, Value};
 use std::collections::BTreeSet;
 
-const NEEDS: [&str; 8] = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+const NEEDS: [&str; 9] = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch", "prefer"];
 
 impl Checker<'_> {
     pub fn hand_off(&mut self, moved: &ast::Expr, place: &ast::Expr, piped: Piped) -> Option<Operand> {
@@ -48,7 +48,8 @@ impl Checker<'_> {
 
     /// Its needs, size and slots, and its optional `min` and `idle`.
     pub fn pool_settings(&mut self, call: &ast::Call) -> Option<(NeedsExpr, Expr, Expr, [Expr; 2])> {
-        let names = ["size", "slots", "min", "idle", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+        let names =
+            ["size", "slots", "min", "idle", "tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch", "prefer"];
         self.require_names(call, &names)?;
         let [size, slots, min, idle, needs @ ..] = self.assign_fixed(call, None, names, 1, 0)?;
         let (size, slots, needs) =
@@ -75,8 +76,11 @@ impl Checker<'_> {
         }
     }
 
-    fn needs(&mut self, [tags, os, cpus, memory, disk, gpus, image, arch]: [Option<Given>; 8]) -> Option<NeedsExpr> {
-        let tags = self.setting(tags, &Ty::list(Ty::String));
+    fn needs(
+        &mut self,
+        [tags, os, cpus, memory, disk, gpus, image, arch, prefer]: [Option<Given>; 9],
+    ) -> Option<NeedsExpr> {
+        let [tags, prefer] = [tags, prefer].map(|given| self.setting(given, &Ty::list(Ty::String)));
         let (os, image) = (self.setting(os, &Ty::String), self.setting(image, &Ty::Option(Ty::String.into())));
         let [cpus, memory, disk] = [cpus, memory, disk].map(|amount| self.setting(amount, &Ty::Int));
         let arch = self.setting(arch, &Ty::String);
@@ -91,6 +95,7 @@ impl Checker<'_> {
             gpu_thousandths,
             image: image?,
             arch: arch?,
+            prefer: prefer?,
         })
     }
 

@@ -17,7 +17,8 @@ fn settings_type() -> Ty {
     let amounts =
         ["cpus", "disk", "gpus", "memory", "wanted_min", "wanted_share"].map(|name| (name.into(), optional(Ty::Int)));
     let rest = [("size".into(), Ty::Int), ("slots".into(), Ty::Int), ("tags".into(), Ty::list(Ty::String))];
-    Ty::record([&texts[..], &amounts, &rest, &[("wanted_idle".into(), optional(Ty::Duration))]].concat())
+    let prefer = [("wanted_tags".into(), Ty::list(Ty::String))];
+    Ty::record([&texts[..], &amounts, &rest, &prefer, &[("wanted_idle".into(), optional(Ty::Duration))]].concat())
 }
 
 impl Checker<'_> {
@@ -32,13 +33,18 @@ impl Checker<'_> {
     }
 
     fn declare_pool(&mut self, call: &ast::Call) -> Option<Operand> {
-        let (NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths }, size, slots, [min, idle]) =
-            self.pool_settings(call)?;
+        let (
+            NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer },
+            size,
+            slots,
+            [min, idle],
+        ) = self.pool_settings(call)?;
         let [cpus, disk, gpus, memory, os] = [cpus, disk, gpus, memory, os].map(|it| Expr::List(Vec::from_iter(it)));
         let optional = [cpus, disk, gpus, image.unwrap_or(Expr::List(Vec::new())), memory, os];
         let settings = optional.into_iter().chain([size, slots, tags.unwrap_or(Expr::List(Vec::new()))]);
         let settings =
             settings.chain([Expr::List(Vec::from_iter(arch)), idle, min, Expr::List(Vec::from_iter(gpu_thousandths))]);
+        let settings = settings.chain([prefer.unwrap_or(Expr::List(Vec::new()))]);
         let name = self.builder.symbol(None);
         self.draft.values.push((name, Expr::Const(Value::Int(name.into()))));
         Some(self.pool(name, Expr::Record(settings.collect())))
@@ -65,9 +71,9 @@ impl Checker<'_> {
             return self.fail(self.mismatch(name.span, "`Pool`", &operand).help(help));
         };
         let [named, settings] = <[Expr; 2]>::try_from(operand.split().0).ok()?;
-        let [cpus, disk, gpus, image, memory, os, size, slots, tags, arch, idle, min, gpu_thousandths] =
+        let [cpus, disk, gpus, image, memory, os, size, slots, tags, arch, idle, min, gpu_thousandths, prefer] =
             std::array::from_fn(|at| Some(Expr::Field(settings.clone().into(), at as u32)));
-        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths }.into();
+        let needs = NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer }.into();
         Some(Place::Pool { needs, size: size?, slots: slots?, shrinking: [min?, idle?].into(), named: Some(named) })
     }
 

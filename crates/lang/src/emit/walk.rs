@@ -37,8 +37,8 @@ pub fn expressions(node: &mut Node) -> Vec<&mut Expr> {
 }
 
 fn needed(needs: &mut NeedsExpr) -> impl Iterator<Item = &mut Expr> {
-    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths } = needs;
-    [tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths].into_iter().flatten()
+    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer } = needs;
+    [tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer].into_iter().flatten()
 }
 
 pub fn wires(node: &mut Node) -> impl Iterator<Item = &mut WireId> {

@@ -212,17 +212,17 @@ fn place_text(place: &Place) -> String {
         Place::Pool { named: Some(_), .. } => return " on a named pool".into(),
         Place::Pool { needs, size, slots, .. } => ("pool", needs, vec![("size", Some(size)), ("slots", Some(slots))]),
     };
-    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths } = &**needs;
+    let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer } = &**needs;
     let gpus = &match gpu_thousandths {
         Some(Expr::Const(share)) => {
             Some(Expr::Const(Value::Float(share.as_int() as f64 / offshoot_graph::Needs::WHOLE_GPU as f64)))
         }
         _ => gpus.clone(),
     };
-    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch"];
+    let names = ["tags", "os", "cpus", "memory", "disk", "gpus", "image", "arch", "prefer"];
     let settings = own
         .into_iter()
-        .chain(names.into_iter().zip([tags, os, cpus, memory, disk, gpus, image, arch].map(Option::as_ref)));
+        .chain(names.into_iter().zip([tags, os, cpus, memory, disk, gpus, image, arch, prefer].map(Option::as_ref)));
     let settings: Vec<_> = settings.filter_map(|(name, expr)| Some(format!("{name}: {}", constant(expr?)))).collect();
     format!(" on {kind}({})", settings.join(", "))
 }

@@ -41,7 +41,7 @@ async fn engines_are_pods() {
         memory: Some(1 << 30),
         disk: Some(5_000_000_000),
         gpus: Some(1),
-        gpu_thousandths: None,
+        ..Needs::default()
     };
     assert_eq!(run.start(1, needs).await, Notice::Accepted { engine: 1 });
     let kept = stage.started(1).await;

@@ -58,7 +58,10 @@ impl World<'_> {
     pub(super) fn take_order(&mut self, root: EngineId, order: Order) {
         match order {
             _ if root != self.root || matches!(self.phase, Phase::Down) => {}
-            Order::Start { engine, priority, .. } if self.orchestrator.seen.insert(engine) => {
+            Order::Start { engine, priority, needs } if self.orchestrator.seen.insert(engine) => {
+                if needs.tags.iter().any(|tag| tag == "spot") {
+                    self.count("spot engines asked for");
+                }
                 self.request(engine, priority)
             }
             Order::Start { engine, priority, .. } => {

@@ -118,3 +118,20 @@ fn an_item_that_starts_again_is_a_second_attempt_although_word_of_its_loss_is_sl
         assert!(run.events().iter().any(is_second));
     });
 }
+
+#[test]
+fn work_that_has_been_lost_twice_no_longer_asks_for_what_it_prefers() {
+    let places = [r#"engine(prefer: ["spot"])"#, r#"pool(size: 1, prefer: ["spot"])"#, "named"];
+    for place in places {
+        let body = format!(r#"range(1) | each(n => exec(["work", "works_ms=60000"]) on {place}) | write("data")"#);
+        let named = if place == "named" { r#"let named = pool(size: 1, prefer: ["spot"])"# } else { "" };
+        story(&format!("{named}\n{body}")).with(|it| it.settings.policy.ask_ahead = false).tell(|run| {
+            for (attempt, asked) in [(1, 1), (2, 2), (3, 2)] {
+                run.until(|run| run.starts("work") == attempt);
+                assert_eq!(run.count("spot engines asked for"), asked, "on {place}");
+                let engine = run.place_of("work").filter(|_| attempt < 3);
+                engine.into_iter().for_each(|engine| run.kill(engine));
+            }
+        });
+    }
+}
