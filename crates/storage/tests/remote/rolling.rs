@@ -175,9 +175,11 @@ fn a_root_that_stands_still_at_a_local_file_neither_holds_its_successor_up_nor_p
             std::fs::remove_file(out.join("first")).unwrap();
             let successor = scope.spawn(|| Engine::resume_at(state).map(drop));
             wait_while(|| !out.join("second").exists() && !successor.is_finished());
-            assert!(!paused.is_finished());
             drop(rivals);
-            assert!(paused.join().unwrap().is_err() && successor.join().unwrap().is_ok());
+            // It loses its staged file. Had the successor waited for it, it would have given the lock up first.
+            let fault = format!("{:?}", paused.join().unwrap().unwrap_err());
+            assert!(!fault.contains("another run has stood still"), "{fault}");
+            successor.join().unwrap().unwrap();
         });
         assert_eq!(files_below(&out), [out.join("second")]);
     });
