@@ -253,6 +253,8 @@ impl Ready {
             host_scratch: briefing.as_ref().and_then(|briefing| briefing.host_scratch.clone()),
             outbox: briefing.as_ref().and_then(|briefing| briefing.outbox.clone()),
             group,
+            root_name: briefing.as_ref().and_then(|briefing| briefing.root_name),
+            exited_roots: briefing.as_ref().map(|briefing| briefing.exited_roots.clone()).unwrap_or_default(),
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),

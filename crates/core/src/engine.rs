@@ -45,6 +45,16 @@ pub struct Run {
     pub seed: u64,
     /// `main` is to end like this without starting, so that only `finally` runs.
     pub ended: Option<Outcome>,
+    pub succession: Option<Succession>,
+}
+
+/// What a root is told by one who starts the run's roots, and sees them end.
+pub struct Succession {
+    /// One more than the last root's.
+    pub incarnation: u32,
+    pub name: offshoot_fleet::RootName,
+    /// The earlier roots that have exited, with all their own commands.
+    pub exited: Vec<offshoot_fleet::RootName>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -132,9 +142,12 @@ impl Engine {
         self.execution.begin_turn(self.now);
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.set_time(self.now));
         // An engine that wakes after its lease does nothing at all, not even what it had decided on before.
-        if matches!(self.life, Life::Running | Life::Failed) && self.now >= self.execution.placement().own_expiry() {
+        let is_root_gone = matches!(input, Input::RootGone) && self.coordinator.is_none();
+        let has_lapsed = is_root_gone || self.now >= self.execution.placement().own_expiry();
+        if matches!(self.life, Life::Running | Life::Failed) && has_lapsed {
             self.actions.clear();
-            self.exit(Some(("its lease ran out".into(), ToRoot::Lapsed)));
+            let why = if is_root_gone { "its root has exited" } else { "its lease ran out" };
+            self.exit(Some((why.into(), ToRoot::Lapsed)));
         }
         if self.life == Life::Over {
             return;
@@ -177,6 +190,7 @@ impl Engine {
             Input::CachedRead(chunk, bytes) => self.execution.streams_mut().on_cached_read(chunk, bytes),
             Input::UploadsChecked { id, are_there } => self.execution.on_uploads_checked(id, are_there),
             Input::Resident { bytes } => self.execution.note_resident(bytes),
+            Input::RootGone => {}
             Input::Leave => self.execution.placement_mut().leave(),
             Input::LeaveWithin(length) => self.execution.on_notice(length),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
@@ -438,6 +452,11 @@ impl Engine {
     /// Root only: how `main` has ended, while `finally` is still to start.
     pub fn outcome_before_finally(&self) -> Option<&Outcome> {
         self.coordinator.as_ref()?.outcome_before_finally()
+    }
+
+    /// Root only, once it will never be driven again: what to journal so that the next root needn't outwait its engines.
+    pub fn record_before_finally(&self) -> Option<Vec<u8>> {
+        self.coordinator.as_ref()?.record_before_finally()
     }
 
     /// How many of its hand-offs wait for an engine, if they are more than those at work.

@@ -34,7 +34,7 @@ mod validation;
 mod wire;
 
 pub use checkpoints::{Digests, checksum};
-pub use engine::{Engine, Run, Secrets, Setup};
+pub use engine::{Engine, Run, Secrets, Setup, Succession};
 pub use io::*;
 pub use masking::{MakeMask, Mask};
 pub use offshoot_fleet::EngineId;

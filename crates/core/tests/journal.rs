@@ -39,6 +39,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     };
     let records = Box::new([Ok(record.to_vec())].into_iter());
     let run = Run {
+        succession: None,
         program,
         arguments: vec![],
         secrets: Default::default(),

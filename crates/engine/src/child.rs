@@ -100,6 +100,15 @@ fn leave(grace: Duration) -> Input {
     notice.map_or(Input::Leave, |notice| Input::LeaveWithin(notice.saturating_sub(grace + NOTICE_MARGIN)))
 }
 
+/// Without this, its lease runs out all the same.
+async fn hear_of_roots_exit(mark: std::path::PathBuf, driver: Driver) {
+    let Ok(mut nudges) = offshoot_os::Nudges::listen() else { return };
+    while !mark.exists() {
+        nudges.next().await;
+    }
+    driver.hand_in([Input::RootGone]);
+}
+
 fn read_bootstrap(bytes: &[u8]) -> io::Result<Bootstrap> {
     postcard::from_bytes(bytes)
         .map_err(|_| io::Error::other("the ticket's `bootstrap` isn't what a run gave its orchestrator"))
@@ -119,10 +128,12 @@ impl Child<'_> {
             let (core, network) = self.join(engine, bootstrap, &driver, &runner, store, &driver_folder)?;
             let core = if tapes.is_some() { core.with_recorder() } else { core };
             let (ending, Wiring { core, network, runner, mut tapes, .. }) =
-                self.run(&driver, grace, Wiring { core, network, runner, tapes, root: None });
+                self.run(engine, &driver, grace, Wiring { core, network, runner, tapes, root: None });
             let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
 
             tapes.take_if(|tapes| orphaned.is_none() || !tapes.has_tokens() || *self.stop_signals.borrow() > 0);
+            let is_root_gone = orphaned.is_some() && Ticket::orphan_mark(&self.ticket.scratch, engine).exists();
+            let flush_wait = if is_root_gone { Duration::ZERO } else { FLUSH_WAIT_MAX };
             let stop = async {
                 match &mut tapes {
                     Some(tapes) => tapes.freeze(&runner).await,
@@ -130,10 +141,10 @@ impl Child<'_> {
                 }
                 if let Some((to, message)) = last_word {
                     Outgoing::new(to, &message, &mut Default::default()).send(&network);
-                    network.flush(FLUSH_WAIT_MAX).await;
+                    network.flush(flush_wait).await;
                 }
             };
-            self.runtime.block_on(async { tokio::join!(stop, network.flush(FLUSH_WAIT_MAX)) });
+            self.runtime.block_on(async { tokio::join!(stop, network.flush(flush_wait)) });
             let Some(mut tapes) = tapes else { return Ok(orphaned) };
 
             drop((core, network));
@@ -225,19 +236,22 @@ impl Child<'_> {
         Ok((Engine::child(setup, root, offshoot_os::now()), network))
     }
 
-    fn run(&self, driver: &Driver, grace: Duration, wiring: Wiring) -> (Ending, Wiring) {
+    fn run(&self, engine: EngineId, driver: &Driver, grace: Duration, wiring: Wiring) -> (Ending, Wiring) {
         let (signalled, mut signals) = (driver.clone(), self.stop_signals.clone());
         let relay = self.runtime.spawn(async move {
             while signals.changed().await.is_ok() {
                 signalled.hand_in([leave(grace)]);
             }
         });
+        let orphaning =
+            self.runtime.spawn(hear_of_roots_exit(Ticket::orphan_mark(&self.ticket.scratch, engine), driver.clone()));
         let (renewed, leases) = (driver.clone(), wiring.core.leases());
         let clock = self.leases.runtime.spawn(async move { renewed.renewer().keep_time(leases).await });
         self.mailbox.set_driver(Some(driver.clone()));
         let ended = driver.run(wiring);
         self.mailbox.set_driver(None);
         relay.abort();
+        orphaning.abort();
         clock.abort();
         ended
     }

@@ -14,8 +14,8 @@ pub use broker::Broker;
 pub use counted::{Counted, looks};
 pub use forecast::{Forecast, forecast};
 pub use messages::{
-    Backlog, DORMANCY_MAX, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RunnerId, Want,
-    is_among,
+    Backlog, DORMANCY_MAX, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RootName, RunnerId,
+    Want, is_among,
 };
 pub use past::{Past, blank_items};
 pub use policy::Policy;

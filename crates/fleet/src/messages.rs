@@ -10,6 +10,9 @@ pub type EngineId = u64;
 /// A process whose commands can outlast its engine. It is the id of the first engine that the process was.
 pub type RunnerId = EngineId;
 
+/// Random, and what its orchestrator knows a root by.
+pub type RootName = u64;
+
 /// The longest that an attempt stays frozen. It may hold memory, ports and locks in other systems all that while.
 pub const DORMANCY_MAX: std::time::Duration = std::time::Duration::from_secs(120);
 
@@ -80,6 +83,8 @@ pub enum Order {
     Shun { engine: EngineId },
     /// The wants of each kind that have no engine on its way, since only a few are kept in the queue.
     Unmet { engines: Vec<(Needs, u32)> },
+    /// These earlier roots of the run have exited. Their engines are to act as if their leases had ended.
+    Quiesce { roots: Vec<RootName> },
     /// Only a run whose engines offer tokens gives these.
     Dormancy(DormancyOrder),
 }
@@ -124,6 +129,8 @@ pub enum Notice {
     GiveWay { engines: BTreeSet<EngineId>, keep: usize },
     /// These engines of the run hold the only room for an essential one, and would fit elsewhere.
     InTheWay { engines: Vec<EngineId> },
+    /// Answers [`Order::Quiesce`], if it is sure that no command works on any engine that those roots ever had.
+    Quiet,
 }
 
 /// What the broker's caller must do.

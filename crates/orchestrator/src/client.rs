@@ -45,11 +45,13 @@ pub struct RunNames {
     pub name: String,
     /// As [`Hello::run_id`].
     pub id: String,
+    /// Its [`Session`], if that was chosen for it.
+    pub root: Option<offshoot_fleet::RootName>,
 }
 
 impl From<&str> for RunNames {
     fn from(name: &str) -> Self {
-        Self { name: name.to_owned(), id: String::new() }
+        Self { name: name.to_owned(), id: String::new(), root: None }
     }
 }
 
@@ -73,12 +75,13 @@ impl Client {
             version: VERSION.to_owned(),
             protocol: PROTOCOL,
             token: token.to_owned(),
-            session: Session(transport::random()?),
+            session: Session(run.root.map_or_else(transport::random, Ok)?),
             run: run.name,
             run_id: run.id,
             team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
             run_priority: std::env::var(crate::protocol::PRIORITY_VARIABLE).map_or(0, |it| it.parse().unwrap_or(0)),
             age_ms: 0,
+            first: true,
             grace_ms: (grace + EXIT_TIME_MAX).as_millis() as u64,
             bootstrap: bootstrap.into(),
             engines: Vec::new(),
@@ -100,6 +103,7 @@ impl Client {
             welcome: Welcome::default(),
             spared: BTreeMap::new(),
             calls: BTreeMap::new(),
+            unquiet: None,
         };
         let task = runtime.spawn(task.run()).abort_handle();
         Ok(Self { orders, grace, heard_closing, images, task })
@@ -155,6 +159,8 @@ struct Task {
     spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>)>,
     /// The wakes that have had no answer.
     calls: BTreeMap<EngineId, RunnerId>,
+    /// The roots of a `Quiesce` that has had no answer.
+    unquiet: Option<Vec<offshoot_fleet::RootName>>,
     welcomed: bool,
     welcome: Welcome,
     images: watch::Sender<Result<ImageUse, (String, bool)>>,
@@ -195,7 +201,7 @@ impl Task {
         let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.born.elapsed().as_millis() as u64;
-        writer.send(&[Hello { engines, age_ms, ..self.hello.clone() }]).await?;
+        writer.send(&[Hello { engines, age_ms, first: !self.welcomed, ..self.hello.clone() }]).await?;
         self.welcome = reader.welcome().await?;
         _ = self.images.send(Ok(self.welcome.images));
         self.welcomed = true;
@@ -216,7 +222,9 @@ impl Task {
                 Some(Order::Start { engine, .. }) => {
                     (self.on_notice)(Notice::Refused { engine, reason: reason.clone(), permanent });
                 }
-                Some(Order::Release { .. } | Order::Offer { .. } | Order::Dormancy(_)) => _ = self.request(order),
+                Some(Order::Release { .. } | Order::Offer { .. } | Order::Quiesce { .. } | Order::Dormancy(_)) => {
+                    _ = self.request(order)
+                }
                 Some(Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. }) => {}
                 None => return false,
             }
@@ -240,6 +248,7 @@ impl Task {
         let mut successor = std::pin::pin!(successor_after(heard));
         let wake = |(engine, runner)| Some(Order::Dormancy(DormancyOrder::Wake { engine, runner }));
         orders.splice(..0, std::mem::take(&mut self.calls).into_iter().map(wake));
+        orders.splice(..0, self.unquiet.take().map(|roots| Some(Order::Quiesce { roots })));
         loop {
             orders.retain(|order| {
                 self.welcome.wants_news || !matches!(order, Some(Order::Arrived { .. } | Order::Unmet { .. }))
@@ -281,6 +290,7 @@ impl Task {
                             if let Reply::Refused { engine, .. } = &reply {
                                 self.calls.remove(engine);
                             }
+                            self.unquiet.take_if(|_| reply == Reply::Quiet);
                             reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice));
                         }
                     }
@@ -319,6 +329,10 @@ impl Task {
             }
             Some(Order::Shun { engine }) => self.welcome.shuns.then_some(Request::Shun { engine })?,
             Some(Order::Unmet { engines }) => Request::Unmet { engines },
+            Some(Order::Quiesce { roots }) => {
+                let sessions = self.unquiet.insert(roots).iter().copied().map(Session).collect();
+                self.welcome.quiesces.then_some(Request::Quiesce { sessions })?
+            }
             Some(Order::Dormancy(order)) => self.follow(order).filter(|_| self.welcome.dormancy)?,
             None => Request::Close,
         })

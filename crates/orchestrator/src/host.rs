@@ -225,6 +225,7 @@ impl Agent {
             offer,
             engines: Vec::new(),
             gpu_users: Vec::new(),
+            orphans: true,
         };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
@@ -322,6 +323,7 @@ impl Agent {
                             }
                         }
                         ToHost::Stop { key, grace } => self.processes.stop(key, grace),
+                        ToHost::Orphan { key, engine } => self.processes.orphan(key, engine),
                         ToHost::Pong => {}
                     }
                 }

@@ -77,6 +77,9 @@ pub struct Hello {
     pub run_priority: i32,
     /// How long ago the session began. A team's older runs are served first.
     pub age_ms: u64,
+    /// No orchestrator has welcomed this session yet, so it has had no engine.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first: bool,
     /// How long a released engine has to end by itself.
     pub grace_ms: u64,
     /// In base64. It goes into each engine's ticket, and holds the run's keys.
@@ -151,6 +154,10 @@ pub enum Request {
     Discard {
         runner: RunnerId,
     },
+    /// As [`offshoot_fleet::Order::Quiesce`]. It is sent on each connection whose welcome has `quiesces`, until answered.
+    Quiesce {
+        sessions: Vec<Session>,
+    },
     /// Answers [`Reply::Machine`] or [`Reply::Woken`].
     Noted {
         engine: EngineId,
@@ -182,6 +189,7 @@ pub struct Welcome {
     pub dormancy: bool,
     pub shuns: bool,
     pub offers: bool,
+    pub quiesces: bool,
 }
 
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
@@ -241,6 +249,7 @@ pub enum Reply {
         machine: Key,
         needs: Needs,
     },
+    Quiet,
     Closed,
     Pong,
 }
@@ -253,6 +262,7 @@ impl Reply {
         dormancy: false,
         shuns: false,
         offers: false,
+        quiesces: false,
     });
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
@@ -267,6 +277,7 @@ impl Reply {
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::GiveWay { engines, keep } => Notice::GiveWay { engines, keep },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
+            Self::Quiet => Notice::Quiet,
             Self::Welcome(_)
             | Self::Machine { .. }
             | Self::Woken { .. }

@@ -45,6 +45,11 @@ impl Ticket {
     /// In its scratch folder. By this its supervisor finds it, even behind a script that started it.
     pub const SIGNATURE_FILE: &str = "engine.pid";
 
+    /// Once this is in the scratch folder, the engine's root has exited. The process is nudged to look.
+    pub fn orphan_mark(scratch: &std::path::Path, engine: EngineId) -> PathBuf {
+        scratch.join(format!("orphaned-{engine}"))
+    }
+
     /// Marks the scratch folder as in use, for as long as this process or its guard lives.
     pub fn hold_scratch(&self) -> std::io::Result<()> {
         #[cfg(unix)]

@@ -56,14 +56,16 @@ pub use names::{
 };
 pub use nfs4_acl::{bits_denied_by_nfs4_acl, bits_denied_by_nfs4_acl_text};
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
-pub use process::{kill_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process};
+pub use process::{
+    kill_process, nudge_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process,
+};
 pub use random::random_id;
 pub use readers::{bits_denied_by_acl, bits_denied_by_acl_text, is_link_loop, mode_without_acl, own_umask, set_umask};
 pub use room::{
     disk_bytes, has_lacked_room, inodes, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room,
 };
 pub use session::lead_own_session;
-pub use signals::{Stop, StopSignals, unblock_signals};
+pub use signals::{Nudges, Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};
 pub use staging::{
     DiskWatch, forget_cached, is_no_more_open, is_out_of_descriptors, label, open_file_limit, read_at, set_label,

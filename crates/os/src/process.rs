@@ -27,6 +27,11 @@ mod system {
         send_signal(pid, Signal::TERM)
     }
 
+    /// Wakes its [`crate::Nudges`]. A process that has none takes no notice.
+    pub fn nudge_process(pid: u32) -> io::Result<()> {
+        send_signal(pid, Signal::URG)
+    }
+
     /// Lets others find this process by a file, for as long as the result is kept.
     pub fn sign(path: &Path) -> io::Result<File> {
         let file = File::create(path)?;
@@ -74,6 +79,10 @@ mod system {
 
     pub fn terminate_process(pid: u32) -> io::Result<()> {
         kill_process(pid)
+    }
+
+    pub fn nudge_process(_pid: u32) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn sign(path: &std::path::Path) -> io::Result<std::fs::File> {

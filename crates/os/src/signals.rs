@@ -38,6 +38,27 @@ impl StopSignals {
     }
 }
 
+/// Hears [`crate::nudge_process`].
+pub struct Nudges(#[cfg(unix)] tokio::signal::unix::Signal);
+
+impl Nudges {
+    /// Must be called within a tokio runtime.
+    pub fn listen() -> io::Result<Self> {
+        #[cfg(unix)]
+        return tokio::signal::unix::signal(tokio::signal::unix::SignalKind::from_raw(libc::SIGURG)).map(Self);
+        #[cfg(windows)]
+        Ok(Self())
+    }
+
+    pub async fn next(&mut self) {
+        #[cfg(unix)]
+        if self.0.recv().await.is_some() {
+            return;
+        }
+        std::future::pending().await
+    }
+}
+
 /// A process inherits the signals that its parent had blocked, and would never hear them. Call it before any thread starts.
 pub fn unblock_signals() {
     #[cfg(unix)]

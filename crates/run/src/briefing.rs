@@ -43,6 +43,9 @@ pub struct Briefing {
     pub ended: Option<Outcome>,
     /// As in [`offshoot_core::Settings`].
     pub request: Option<u64>,
+    /// As in [`offshoot_core::Succession`].
+    pub root_name: Option<u64>,
+    pub exited_roots: Vec<u64>,
     /// If the run's state is in object storage.
     #[serde(rename = "turn")]
     pub term: Option<Term>,

@@ -69,6 +69,9 @@ struct Arguments {
     /// Renew leases beside the cores, and let a freeze be a busy core or many short stops of every engine
     #[arg(long)]
     stalls: bool,
+    /// Have roots ask the orchestrator whether the engines of earlier ones are quiet
+    #[arg(long)]
+    served: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -111,6 +114,7 @@ impl Arguments {
         options.dormancy = self.dormancy;
         options.gives_notice = self.notice;
         options.has_stalls = self.stalls;
+        options.is_served = self.served;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

@@ -96,6 +96,10 @@ pub enum Plant {
     IgnoredStamps,
     /// A thaw replays the tape of one attempt, and carries on with another.
     RestartUnderTape,
+    /// The orchestrator says that earlier roots' engines are quiet as soon as it has told them to be.
+    HastyQuiet,
+    /// It waits only for the engines of the last root that it is asked about.
+    QuietOfLastRoot,
 }
 
 #[derive(Clone, Debug)]
@@ -120,6 +124,8 @@ pub struct Options {
     pub gives_notice: bool,
     /// Whether renewals also pass the cores, and a freeze may hold up only a core, or be many short stops of every engine.
     pub has_stalls: bool,
+    /// Whether most roots are told which earlier ones have exited, and can ask the orchestrator about their engines.
+    pub is_served: bool,
 }
 
 impl Default for Options {
@@ -136,6 +142,7 @@ impl Default for Options {
             dormancy: false,
             gives_notice: false,
             has_stalls: false,
+            is_served: false,
         }
     }
 }
@@ -175,6 +182,7 @@ pub struct Scenario {
     pub has_unmarked_races: bool,
     pub gives_notice: bool,
     pub has_stalls: bool,
+    pub is_served: bool,
     /// If engines have recorders, and the share of them that have none all the same.
     pub tapes: Option<TapeLimits>,
     pub unfreezable_percent: u64,
@@ -246,6 +254,7 @@ impl Scenario {
             lets,
             gives_notice: options.gives_notice,
             has_stalls: options.has_stalls,
+            is_served: options.is_served,
             has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,

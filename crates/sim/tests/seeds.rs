@@ -295,6 +295,28 @@ fn a_pool_asks_once_for_a_runner_that_an_earlier_user_leaves_no_room_for() {
     assert_eq!(simulate(302_035, &Options { dormancy: true, ..Options::default() }, None).failure, None);
 }
 
+fn served() -> Options {
+    Options { is_served: true, ..dormancy_below_a_parent() }
+}
+
+#[test]
+fn they_hold_when_roots_start_commands_once_earlier_engines_are_quiet() {
+    let hazards = [Hazard::RootCrash, Hazard::PowerLoss, Hazard::Freeze, Hazard::Partition].into();
+    let tally = assert_all_pass(0..SEEDS / 10, &Options { hazards, ..served() }, "# with this test's program");
+    for event in ["earlier roots found quiet", "inquiries after several roots", "commands thawed"] {
+        assert!(tally.contains_key(event), "no seed reached `{event}`");
+    }
+    assert_all_pass(0..SEEDS / 10, &Options { is_served: true, ..Options::default() }, "--served");
+}
+
+#[test]
+fn a_wrong_word_that_earlier_engines_are_quiet_is_caught() {
+    for plant in [Plant::HastyQuiet, Plant::QuietOfLastRoot] {
+        let options = Options { dormancy: false, ..served() };
+        assert_caught_with(options, plant, &[Hazard::RootCrash], Check::Lease, "two attempts at once");
+    }
+}
+
 #[test]
 fn an_orphan_that_is_not_frozen_is_caught() {
     assert_caught_with(

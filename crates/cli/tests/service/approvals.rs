@@ -173,6 +173,39 @@ fn a_waiting_run_outlasts_its_replica() {
     });
 }
 
+fn approve_within_a_lease(service: &Service) {
+    let id = release(service, "a", &["--lease=1h"]);
+    await_waiting(service, &id);
+    service.command(&["submit", "--approve", &id], 0);
+    eventually("the deployment", || service.path("a.cleaned").exists().then_some(()));
+    service.expect(&id, "succeeded");
+    assert_built_once_and_live(service, "a");
+}
+
+#[test]
+fn an_approved_run_waits_out_no_lease() {
+    approve_within_a_lease(&Service::new(&[]));
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_run_in_a_bucket_that_is_approved_or_has_failed_waits_out_no_lease() {
+    with_shared(|shared| {
+        let replica = shared.replica(&[]);
+        approve_within_a_lease(&replica);
+
+        let program = r#"treatment main(to: String) { sh('''echo >> "$TO"; false''', env: { TO: to }) on engine() }"#;
+        let (files, parameters) = (json!({ "p.flow": program }), json!({ "to": replica.path("b.starts") }));
+        let options = json!({ "lease": "1h" });
+        let id = replica
+            .submit(&json!({ "program": "p.flow", "files": files, "parameters": parameters, "options": options }));
+        replica.expect(&id, "failed");
+        replica.command(&["submit", "--resume", &id], 0);
+        replica.await_starts("b", 2);
+        replica.expect(&id, "failed");
+    });
+}
+
 #[test]
 fn the_engine_time_before_an_approval_counts_once() {
     let service = Service::new(&[]);

@@ -27,6 +27,8 @@ mod page;
 #[path = "../places/mod.rs"]
 mod places;
 mod printing;
+#[cfg(target_os = "linux")]
+mod quiet;
 mod relay;
 mod released;
 mod repeats;

@@ -59,6 +59,19 @@ impl Fleet {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_that_is_killed_on_a_host_costs_no_lease() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let _hosts = ["one", "two"].map(|name| fleet.host(name, &[]));
+        crate::quiet::expect_second_attempt_after(&fleet.replica, |id| {
+            fleet.kill_root(if fleet.stays("one").is_empty() { "two" } else { "one" }, id);
+        });
+    });
+}
+
+#[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn roots_keep_to_their_own_places_and_a_run_that_needs_the_services_machine_stays_there() {
     with_shared(|shared| {

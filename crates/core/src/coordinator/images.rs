@@ -69,7 +69,11 @@ impl Coordinator {
                     waiting.starts.retain(|start| !matches!(start, Order::Start { engine, .. } if engine == released));
                 }
             }
-            Order::Arrived { .. } | Order::Offer { .. } | Order::Shun { .. } | Order::Dormancy(_) => {}
+            Order::Arrived { .. }
+            | Order::Offer { .. }
+            | Order::Shun { .. }
+            | Order::Quiesce { .. }
+            | Order::Dormancy(_) => {}
         }
         self.outbox.act(Action::Order(order));
     }

@@ -15,6 +15,7 @@ mod reprieves;
 mod requests;
 mod room;
 mod roster;
+mod suspects;
 mod validation;
 
 use crate::checkpoints::{CheckpointStore, Path};
@@ -165,7 +166,7 @@ impl Coordinator {
             lost_in_silence: Deadlines::default(),
             orphans_until: None,
             failure: None,
-            orphans: orphans::Orphans::default(),
+            orphans: orphans::Orphans::new(run.succession),
             images: images::Images::default(),
             dormancy: dormancy::Dormancy::default(),
             ledger: Ledger::default(),

@@ -1,14 +1,16 @@
 //! Follows the engines that were sent away with commands, until each says that those are gone or its lease has ended.
-//! Their former parents hold the next attempts until then. The engines of an earlier root can only be waited out.
+//! Their former parents hold the next attempts until then. The engines of earlier roots are waited out, unless the
+//! orchestrator says first that they are quiet.
 
-use super::{Coordinator, Directive};
+use super::suspects::Suspects;
+use super::{Coordinator, Directive, Stage};
 use crate::deadlines::Deadlines;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
-use crate::{EngineId, JournalOrder, Outcome, Peer, Status, Time};
+use crate::{EngineId, JournalOrder, Outcome, Peer, Status, Succession, Time};
+use offshoot_fleet::Order;
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Default)]
 pub(super) struct Orphans {
     engines: Deadlines<EngineId>,
     /// Each one's own number, and those of the engines that were above it.
@@ -22,9 +24,16 @@ pub(super) struct Orphans {
     /// While that is being saved: its receipt, and the engines that have greeted the root meanwhile, with their pids.
     pub unsaved: Option<(u64, Vec<(Peer, u32)>)>,
     earlier_until: Option<Time>,
+    pub suspects: Suspects,
 }
 
 impl Orphans {
+    pub fn new(succession: Option<Succession>) -> Self {
+        let (engines, lineages, by_ancestor, awaited, journalled, unsaved, earlier_until) = Default::default();
+        let suspects = Suspects::new(succession);
+        Self { engines, lineages, by_ancestor, awaited, journalled, unsaved, earlier_until, suspects }
+    }
+
     pub fn are_of_earlier_root(&self) -> bool {
         self.earlier_until.is_some()
     }
@@ -42,6 +51,10 @@ impl Orphans {
 
     pub fn poll_timeout(&self) -> Option<Time> {
         self.engines.earliest().into_iter().chain(self.earlier_until).min()
+    }
+
+    fn are_journalled_but_gone(&self) -> bool {
+        self.journalled.is_some() && self.poll_timeout().is_none()
     }
 
     fn at_or_below(&self, engine: EngineId) -> impl Iterator<Item = EngineId> {
@@ -101,16 +114,35 @@ impl Coordinator {
         while let Some(engine) = self.orphans.engines.pop_due(self.now) {
             self.forget_orphan(engine);
         }
-        if self.orphans.earlier_until.take_if(|until| *until <= self.now).is_some() {
+        if self.orphans.earlier_until.is_some_and(|until| until <= self.now) {
+            self.on_quiet();
+        }
+    }
+
+    /// No command of any earlier root is at work.
+    pub(super) fn on_quiet(&mut self) {
+        if self.orphans.earlier_until.take().is_some() {
             self.direct(Directive::LetCommandsStart);
+            self.orphans.suspects.clear();
+            self.journal_suspects();
+        }
+    }
+
+    fn journal_suspects(&mut self) {
+        if let Some(entry) = self.orphans.suspects.entry().filter(|_| !self.is_over()) {
+            let id = self.outbox.new_id();
+            self.journal(JournalOrder::Commit { id, record: encode([entry]), acks: Vec::new() });
         }
     }
 
     /// Holds every command, and `finally`, if the last root didn't see its engines off.
     pub(super) fn outwait_earlier_root(&mut self) {
-        if let Some(lease) = self.orphans.journalled {
-            self.orphans.earlier_until = Some(self.now.saturating_add(lease));
-            self.direct(Directive::HoldCommands);
+        let Some(lease) = self.orphans.journalled else { return self.orphans.suspects.clear() };
+        self.orphans.earlier_until = Some(self.now.saturating_add(lease));
+        self.direct(Directive::HoldCommands);
+        if let Some(roots) = self.orphans.suspects.earlier() {
+            self.send_order(Order::Quiesce { roots: roots.into() });
+            self.journal_suspects();
         }
     }
 
@@ -121,7 +153,8 @@ impl Coordinator {
             self.orphans.journalled = lease;
             let id = self.outbox.new_id();
             self.orphans.unsaved = Some((id, Vec::new()));
-            self.journal(JournalOrder::Commit { id, record: encode([Entry::Orphans(lease)]), acks: Vec::new() });
+            let record = encode([Entry::Orphans(lease)].into_iter().chain(self.orphans.suspects.entry()));
+            self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
         }
     }
 
@@ -131,11 +164,23 @@ impl Coordinator {
         }
     }
 
-    /// Spares a later root the wait, if every engine is known to be gone.
+    /// The same as [`Self::last_record`], for a root that is stopped for good between `main` and `finally`.
+    pub fn record_before_finally(&self) -> Option<Vec<u8>> {
+        let is_idle = matches!(self.stage, Stage::Stopping { concluding: Some(_), .. })
+            && self.members.values().all(|member| member.parent.is_none());
+        (is_idle && self.orphans.are_journalled_but_gone()).then(|| encode([Entry::Orphans(None)]))
+    }
+
+    /// Spares a later root the wait, if every engine is known to be gone. Only a commit is sure to reach a bucket.
     pub fn last_record(&mut self, outcome: &Outcome) -> Option<JournalOrder> {
         self.expire_orphans();
-        let is_resumable = outcome.status != Status::Succeeded && self.orphans.journalled.is_some();
-        (is_resumable && self.orphans.poll_timeout().is_none())
-            .then(|| JournalOrder::Append { record: encode([Entry::Orphans(None)]) })
+        let is_resumable = outcome.status != Status::Succeeded;
+        let is_due = is_resumable && self.orphans.are_journalled_but_gone();
+        let commit = || JournalOrder::Commit {
+            id: self.outbox.new_id(),
+            record: encode([Entry::Orphans(None)]),
+            acks: Vec::new(),
+        };
+        is_due.then(commit)
     }
 }

@@ -95,6 +95,9 @@ impl Coordinator {
         if self.is_over() {
             return;
         }
+        if notice == Notice::Quiet {
+            return self.on_quiet();
+        }
         if let Notice::Exited { engine, survivor: Some(survivor), .. } = &notice {
             let place = self.members.get(engine).map(|it| format!(", on {}", it.peer.address.ip().to_canonical()));
             let message = format!("engine {engine}{}: {survivor}", place.unwrap_or_default());

@@ -74,6 +74,8 @@ pub enum Input {
         id: u64,
         are_there: bool,
     },
+    /// Its root has exited, so its lease ends now.
+    RootGone,
     /// The machine is going away: move everything off this engine. The root ignores it.
     Leave,
     /// The same, but its commands may first work for this long.

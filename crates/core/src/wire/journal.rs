@@ -25,6 +25,11 @@ pub(crate) enum Entry {
     Spent(crate::TokenId),
     /// The run goes on for this [request](crate::Settings::request). What failed before it is tried again.
     Request(Option<u64>),
+    /// As that incarnation saw it, only these roots could have commands at work. It says nothing after another has begun.
+    Suspects {
+        incarnation: u32,
+        roots: Vec<offshoot_fleet::RootName>,
+    },
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
@@ -39,7 +44,7 @@ pub fn is_spending(record: &[u8]) -> bool {
 
 /// Whether a record only says how long the run's engines may outlive its root, and so covers no work.
 pub fn is_lease(record: &[u8]) -> bool {
-    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_))))
+    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. })))
 }
 
 /// What must stay of a record if the run goes back to before it. `None` if it can't, since a claimed command may have run.
@@ -48,7 +53,7 @@ pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
     for entry in decode(record) {
         match entry.ok()? {
             Entry::Claim(_) | Entry::Unfinished(..) => return None,
-            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) => {}
+            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) | Entry::Suspects { .. } => {}
             lasting @ (Entry::Orphans(_) | Entry::Image { .. } | Entry::Spent(_) | Entry::Request(_)) => {
                 kept.push(lasting)
             }

@@ -137,7 +137,7 @@ impl Live {
             umask: launch.umask,
             confinement: offshoot_storage::confinement::current().cloned(),
         };
-        let names = RunNames { name, id: launch.id.clone() };
+        let names = RunNames { name, id: launch.id.clone(), root: launch.root_name };
         crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&store_base), root.store());
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
@@ -207,6 +207,11 @@ impl Live {
             forecast,
             seed,
             ended: launch.ended.or(cancelled),
+            succession: launch.root_name.map(|name| offshoot_core::Succession {
+                incarnation: root.store.incarnation(),
+                name,
+                exited: launch.exited_roots,
+            }),
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
         if let Some(dependence) = core.dependence() {
@@ -408,6 +413,9 @@ impl Live {
             Ok(())
         } else {
             join(writers.journal);
+            // Without it, the next root only waits. After any other ending, the journal may have failed.
+            let last_record = core.record_before_finally().filter(|_| outcome.status == Status::Cancelled);
+            last_record.into_iter().for_each(|record| _ = root.store.append(&record, true));
             root.store.finish(outcome.status == Status::Succeeded)
         };
         if let (Status::Succeeded, Err(fault)) = (outcome.status, finished.and(logged)) {

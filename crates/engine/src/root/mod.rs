@@ -158,6 +158,9 @@ pub struct Launch {
     pub outbox: Option<PathBuf>,
     /// Where its replica says which runs are being taken over.
     pub bulletin: Option<PathBuf>,
+    /// As in a [briefing](offshoot_run::Briefing).
+    pub root_name: Option<u64>,
+    pub exited_roots: Vec<u64>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// Its caller can act on [`Finish::Return`].

@@ -270,6 +270,7 @@ impl Broker {
             Notice::Reclaim { among, up_to } => self.reclaim(among, up_to),
             Notice::GiveWay { engines, keep } => self.give_way(&engines, keep),
             Notice::InTheWay { engines } => self.step_aside(&engines),
+            Notice::Quiet => {}
         }
     }
 

@@ -138,6 +138,9 @@ pub trait Backend {
     /// The engine has started and been heard from.
     fn arrived(&mut self, _key: Key) {}
 
+    /// Tells the process of `key` that the root of `engine` has exited, if there is a way to.
+    fn orphan(&mut self, _key: Key, _engine: EngineId) {}
+
     /// The run of `session` has lost this engine, or may be about to. Its next ones had better be elsewhere.
     fn shun(&mut self, _session: Session, _key: Key) {}
 
@@ -168,6 +171,10 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn arrived(&mut self, key: Key) {
         (**self).arrived(key);
+    }
+
+    fn orphan(&mut self, key: Key, engine: EngineId) {
+        (**self).orphan(key, engine);
     }
 
     fn shun(&mut self, session: Session, key: Key) {
@@ -201,6 +208,9 @@ pub enum Report {
         /// As in [`offshoot_fleet::Notice::Exited`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         survivor: Option<String>,
+        /// Its commands have been seen to be gone too.
+        #[serde(default)]
+        is_quiet: bool,
     },
     /// Its place is free.
     Gone { key: Key },

@@ -3,6 +3,7 @@
 use super::folder::{self, Orphan, Record};
 use super::{Backend, Key, Launch, Placement, Report, Reports, VERSION_VARIABLE, Wish};
 use crate::{HOST_TOKEN_VARIABLE, Releases, TOKEN_VARIABLE, Ticket};
+use offshoot_fleet::EngineId;
 use offshoot_graph::{Lack, Needs};
 use offshoot_os::supervise::{CORES_VARIABLE, PASS_ENV_VARIABLE, SURVIVOR_VARIABLE};
 use std::collections::HashMap;
@@ -28,6 +29,8 @@ const REMOVE_PAUSE: Duration = Duration::from_millis(200);
 const ORPHAN_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How long a dead engine's guard gets to kill its commands. A wrapper's other children may hold the lock for ever.
 const GUARD_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for one that was killed, whose place is wanted.
+const KILLED_GUARD_PATIENCE: Duration = Duration::from_millis(500);
 const GUARD_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// Engines outlive this, so that stopping an orchestrator or a host's agent stops no run.
@@ -99,10 +102,17 @@ impl Processes {
         tokio::spawn(async move {
             if Wish::outlasts(&mut wish, launch.delay).await {
                 this.report(match this.run(launch, place, wish).await {
-                    Ok(reason) => this.exited(key, reason),
+                    Ok(exited) => exited,
                     Err(error) => Report::Unaccounted { key, reason: format!("cannot start an engine: {error}") },
                 });
                 this.remove_folder(key).await;
+            } else {
+                this.report(Report::Exited {
+                    key,
+                    reason: "it was never started".into(),
+                    survivor: None,
+                    is_quiet: true,
+                });
             }
             this.forget(key);
         });
@@ -138,6 +148,23 @@ impl Processes {
         }
     }
 
+    /// As [`Backend::orphan`].
+    pub fn orphan(&self, key: Key, engine: EngineId) {
+        match self.0.running.lock().unwrap().get(&key) {
+            Some(Running { pid: None, wish }) => _ = wish.send(Wish::Kill),
+            Some(_) => {
+                let (this, shared) = (self.clone(), self.0.clone());
+                // One that has yet to sign looks for the mark when it has.
+                let tell = move || {
+                    File::create_new(Ticket::orphan_mark(&shared.folder(key), engine))?;
+                    shared.engine_pid(key).map_or(Ok(()), offshoot_os::nudge_process)
+                };
+                tokio::spawn(async move { this.chore(tell).await });
+            }
+            None => {}
+        }
+    }
+
     /// Asks each engine to move its work elsewhere, and starts no more.
     pub fn drain(&self) {
         for (&key, running) in self.0.running.lock().unwrap().iter() {
@@ -152,8 +179,11 @@ impl Processes {
         _ = self.0.reports.send(report);
     }
 
-    fn exited(&self, key: Key, reason: String) -> Report {
-        Report::Exited { key, reason, survivor: folder::survivor(&self.0.folder(key)) }
+    /// Unless it `is_engine`, what has ended may be only a script that started one elsewhere.
+    fn exited(&self, key: Key, reason: String, is_engine: bool) -> Report {
+        let folder = self.0.folder(key);
+        let (is_vacant, survivor) = (!folder::is_occupied(&folder), folder::survivor(&folder));
+        Report::Exited { key, reason, is_quiet: is_engine && is_vacant && survivor.is_none(), survivor }
     }
 
     fn track(&self, key: Key, pid: Option<u32>) -> watch::Receiver<Wish> {
@@ -172,7 +202,7 @@ impl Processes {
     }
 
     /// Says how the engine ended.
-    async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<String> {
+    async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<Report> {
         let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
         let line = Ticket {
             exposed: place.exposed.clone(),
@@ -192,22 +222,23 @@ impl Processes {
             input = None;
             child.wait().await
         };
-        let has_died = tokio::select! {
-            status = life => !status?.success(),
+        let (patience, is_engine) = tokio::select! {
+            status = life => (if status?.success() { Duration::ZERO } else { GUARD_PATIENCE }, true),
             // Only the engine is killed: its guard must live to kill its commands.
             () = Wish::time_up(&mut wish) => {
-                _ = self.0.engine_pid(key).map(offshoot_os::kill_process);
+                let has_signed = self.0.engine_pid(key).map(offshoot_os::kill_process).is_some();
                 _ = child.start_kill();
-                false
+                (KILLED_GUARD_PATIENCE, has_signed || self.0.command.is_empty())
             }
         };
         self.set_pid(key, None);
-        if has_died {
-            _ = tokio::time::timeout(GUARD_PATIENCE, self.outwait_guard(key)).await;
+        if !patience.is_zero() {
+            _ = tokio::time::timeout(patience, self.outwait_guard(key)).await;
         }
         let status = child.wait().await?;
         let lack = status.code().and_then(Lack::from_exit_code).filter(|_| is_on_host);
-        Ok(lack.map_or_else(|| format!("its process ended ({status})"), |lack| lack.reason().to_owned()))
+        let reason = lack.map_or_else(|| format!("its process ended ({status})"), |lack| lack.reason().to_owned());
+        Ok(self.exited(key, reason, is_engine))
     }
 
     /// A run takes an engine's end to mean that its commands are gone, and starts them again.
@@ -232,7 +263,7 @@ impl Processes {
         }
         self.set_pid(orphan.key, None);
         ended().await;
-        self.report(self.exited(orphan.key, "its process ended".to_owned()));
+        self.report(self.exited(orphan.key, "its process ended".to_owned(), true));
         self.remove_folder(orphan.key).await;
         self.forget(orphan.key);
     }
@@ -330,5 +361,9 @@ impl Backend for LocalBackend {
 
     fn stop(&mut self, key: Key, grace: Duration) {
         self.0.stop(key, grace);
+    }
+
+    fn orphan(&mut self, key: Key, engine: EngineId) {
+        self.0.orphan(key, engine);
     }
 }

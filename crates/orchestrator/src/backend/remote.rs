@@ -85,7 +85,7 @@ impl<P: Provider> Remote<P> {
     /// The engine has ended, or has been destroyed by somebody else.
     pub fn ended(&self, key: Key, reason: String) {
         if self.wish(key, Wish::Kill) == Some(Wish::Run) {
-            self.report(Report::Exited { key, reason, survivor: None });
+            self.report(Report::Exited { key, reason, survivor: None, is_quiet: false });
         }
     }
 

@@ -69,6 +69,9 @@ impl<B: Backend> Scheduler<B> {
     /// A runner that was `last` that engine waits for a posting. False if it is unknown so far, or unwanted.
     pub fn admit_dormant(&mut self, now: Duration, sleeper: Sleeper, last: EngineId) -> bool {
         let key = self.stock.engine_on(sleeper.machine).unwrap_or(sleeper.machine);
+        if last == key.engine {
+            self.note_quiet(key);
+        }
         let Some(engine) = self.engine(key) else { return false };
         if engine.stopping {
             // Its root never heard of its tokens, and it has no use for the rest of its grace.
@@ -166,6 +169,7 @@ impl<B: Backend> Scheduler<B> {
         self.edit(call.session, |run| {
             run.engines.insert(call.engine, Engine { granted_at: None, is_offered: false, ..engine })
         });
+        self.note_unquiet(call);
         self.forget_if_closed(key.session);
         self.post(call, runner, machine);
     }
@@ -271,7 +275,7 @@ impl<B: Backend> Scheduler<B> {
         self.runs.get(&session).is_some_and(|run| runner.run_id.as_ref() == Some(&run.id))
     }
 
-    fn are_one_run(&self, one: Session, other: Session) -> bool {
+    pub(super) fn are_one_run(&self, one: Session, other: Session) -> bool {
         let id = |session| self.runs.get(&session).map(|run| &run.id).filter(|id| !id.is_empty());
         one == other || id(one).is_some_and(|it| Some(it) == id(other))
     }

@@ -8,6 +8,7 @@
 mod blocked;
 mod dormancy;
 mod limits;
+mod quiet;
 mod reclaim;
 mod run;
 mod sharing;
@@ -64,6 +65,7 @@ pub struct Scheduler<B> {
     pub dormitory: Option<Dormitory>,
     dormancy: Dormancy,
     sharing: sharing::Sharing,
+    inquiries: quiet::Inquiries,
     /// The runners that are giving way.
     evicted: Vec<Key>,
     delay: Range<f64>,
@@ -110,6 +112,7 @@ impl<B: Backend> Scheduler<B> {
             dormitory: None,
             dormancy: Dormancy::default(),
             sharing: sharing::Sharing::default(),
+            inquiries: quiet::Inquiries::default(),
             evicted: Vec::new(),
             delay: options.delay.clone(),
             refuse: options.refuse,
@@ -169,7 +172,7 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    /// False if the session is another run's.
+    /// False if the session is another run's, or its root is known to have exited.
     pub fn connect(
         &mut self,
         now: Duration,
@@ -179,7 +182,8 @@ impl<B: Backend> Scheduler<B> {
         bootstrap: Arc<[u8]>,
         held_engines: Vec<HeldEngine>,
     ) -> bool {
-        if self.runs.get(&session).and_then(|run| run.bootstrap.as_ref()).is_some_and(|known| *known != bootstrap) {
+        let is_barred = |run: &Run| run.census.is_over() || run.bootstrap.as_ref().is_some_and(|it| *it != bootstrap);
+        if self.runs.get(&session).is_some_and(is_barred) {
             return false;
         }
         self.stock.advance(now);
@@ -265,6 +269,7 @@ impl<B: Backend> Scheduler<B> {
     /// Drops the run's requests. Its engines are kept for `reap_after`.
     pub fn disconnect(&mut self, now: Duration, session: Session) {
         self.edit(session, Run::clear_waiting);
+        self.inquiries.withdraw(session);
         self.dormancy.calls.retain(|call, _| call.session != session);
         if let Some(run) = self.runs.get_mut(&session).filter(|run| run.absent_since.is_none()) {
             run.absent_since = Some(now);
@@ -284,7 +289,11 @@ impl<B: Backend> Scheduler<B> {
 
     pub fn request(&mut self, now: Duration, session: Session, request: Request) {
         self.stock.advance(now);
+        if let Request::Release { engine, unused: true, .. } = request {
+            self.note_quiet(Key { session, engine });
+        }
         match request {
+            Request::Quiesce { sessions } => self.inquire(session, sessions),
             Request::Start { engine, needs, priority } => self.enqueue(now, Key { session, engine }, needs, priority),
             Request::Prioritize { engine, priority } => {
                 self.edit(session, |run| {
@@ -367,7 +376,10 @@ impl<B: Backend> Scheduler<B> {
                 }
                 None => {}
             },
-            Report::Exited { key, reason, survivor } => {
+            Report::Exited { key, reason, survivor, is_quiet } => {
+                if is_quiet {
+                    self.note_quiet(key);
+                }
                 if self.engine(key).is_some_and(|engine| !engine.stopping || survivor.is_some()) {
                     self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor });
                 }
@@ -393,6 +405,7 @@ impl<B: Backend> Scheduler<B> {
             self.close_but(now, session, true, |it, key| it.runners.get(key).is_some_and(|it| it.has_reported));
         }
         self.end_overdue_runners(now);
+        self.review_inquiries();
         self.hear_stock(now);
         let is_review_due = !self.queues.is_empty() && self.review_at <= now;
         if is_review_due {
@@ -572,6 +585,7 @@ impl<B: Backend> Scheduler<B> {
     fn hold(&mut self, key: Key, engine: Engine) {
         self.limits.take(&engine.needs);
         self.stock.note_held(&engine.needs);
+        self.note_unquiet(key);
         self.edit(key.session, |run| run.engines.insert(key.engine, engine));
     }
 

@@ -44,6 +44,7 @@ pub(super) struct Run {
     pub engines: BTreeMap<EngineId, Engine>,
     /// Those that it left dormant under an earlier orchestrator, and that the back end has yet to find.
     pub unfound_runners: BTreeSet<EngineId>,
+    pub census: super::quiet::Census,
     /// When it was last asked for its idle engines.
     pub tidied_at: Option<Duration>,
     /// When it was asked for a working engine, if it has released none since.

@@ -163,13 +163,22 @@ impl<B: Backend> Server<B> {
                 self.deliver(now);
                 let [age, grace] = [hello.age_ms, hello.grace_ms].map(Duration::from_millis);
                 if self.scheduler.connect(now, hello.session, age, grace, hello.bootstrap, hello.engines) {
+                    if hello.first {
+                        self.scheduler.open_census(hello.session);
+                    }
                     self.scheduler.set_version(hello.session, hello.version);
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
-                    let welcome =
-                        Welcome { wants_news: true, images: self.images, dormancy: true, shuns: true, offers: true };
+                    let welcome = Welcome {
+                        wants_news: true,
+                        images: self.images,
+                        dormancy: true,
+                        shuns: true,
+                        offers: true,
+                        quiesces: true,
+                    };
                     _ = replies.try_send(Reply::Welcome(welcome));
                     self.connections.insert(hello.session, replies);
                 } else {

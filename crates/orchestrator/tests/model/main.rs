@@ -3,6 +3,7 @@
 mod dormancy;
 mod kept_room;
 mod programs;
+mod quiet;
 mod restarts;
 mod run;
 mod scarcity;

@@ -164,7 +164,8 @@ impl World {
     }
 
     fn kill_machine(&mut self, key: Key) {
-        self.scheduler.report(self.now(), Report::Exited { key, reason: "killed".into(), survivor: None });
+        self.scheduler
+            .report(self.now(), Report::Exited { key, reason: "killed".into(), survivor: None, is_quiet: true });
         self.cloud().after(Duration::ZERO, Event::Gone(key));
     }
 
@@ -258,6 +259,7 @@ impl World {
                 }
                 Order::Start { engine, priority, .. } => Request::Prioritize { engine, priority },
                 Order::Unmet { engines } => Request::Unmet { engines },
+                Order::Quiesce { .. } => unreachable!("no run has a second root"),
                 Order::Dormancy(_) => unreachable!("no want names a runner"),
                 Order::Offer { engine } => Request::Offer { engine },
                 Order::Shun { engine } => Request::Shun { engine },

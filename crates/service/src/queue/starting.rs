@@ -12,6 +12,8 @@ impl Queue {
     pub(super) fn assignment(&self, row: &Row, submission: Option<Submission>, mode: StartMode) -> Assignment {
         let (run, options) = (&row.run, &self.options);
         Assignment {
+            root_name: None,
+            exited_roots: Vec::new(),
             id: run.id.clone(),
             state: run.state.clone(),
             team: run.team.clone(),

@@ -38,6 +38,10 @@ pub struct Assignment {
     pub again: Vec<String>,
     /// As in a [`Briefing`].
     pub request: Option<u64>,
+    #[serde(default)]
+    pub root_name: Option<u64>,
+    #[serde(default)]
+    pub exited_roots: Vec<u64>,
     /// If the state is in object storage.
     pub term: Option<Term>,
     /// The service's `--state`.
@@ -138,7 +142,6 @@ impl Assignment {
         let action = format!("start the root in `{}`", command.get_current_dir().unwrap_or(&folder.path).display());
         spawn(command, folder, lock, !self.was_accepted_as_movable)
             .inspect_err(|_| _ = fs::remove_file(folder.briefing()))
-            .map(Root::Child)
             .map_err(Error::cannot_write(action))
     }
 
@@ -178,6 +181,8 @@ impl Assignment {
             secrets: self.submission.as_ref().map(|submission| submission.secrets.clone()).unwrap_or_default(),
             ended: if let StartMode::WindUp(outcome) = &self.mode { Some(outcome.clone()) } else { None },
             request: self.request,
+            root_name: self.root_name,
+            exited_roots: self.exited_roots.clone(),
             term: self.term.clone(),
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),
@@ -240,14 +245,12 @@ fn lay_out(folder: &RunFolder, submission: &Submission) -> io::Result<(PathBuf, 
 }
 
 /// A folder that `is_only_copy` of something must outlast a power loss.
-fn spawn(
-    mut command: Command,
-    folder: &RunFolder,
-    lock: File,
-    is_only_copy: bool,
-) -> io::Result<tokio::process::Child> {
+fn spawn(mut command: Command, folder: &RunFolder, lock: File, is_only_copy: bool) -> io::Result<Root> {
     let output = |file| File::options().append(true).create(true).open(folder.file(file));
-    command.stdin(lock).stdout(output(Report::Stdout)?).stderr(output(Report::Stderr)?);
+    let stdout = output(Report::Stdout)?;
+    // On Windows a lock would keep readers out.
+    let probe = (cfg!(unix) && stdout.try_lock().is_ok()).then(|| output(Report::Stdout)).transpose()?;
+    command.stdin(lock).stdout(stdout).stderr(output(Report::Stderr)?);
     if is_only_copy {
         offshoot_os::sync_dir(&folder.path)?;
     }
@@ -258,5 +261,5 @@ fn spawn(
     let mut pid_file = File::create(folder.root_pid())?;
     let child = tokio::process::Command::from(command).spawn()?;
     _ = child.id().map(|pid| io::Write::write_all(&mut pid_file, pid.to_string().as_bytes()));
-    Ok(child)
+    Ok(Root::Child { child, stdout: probe })
 }

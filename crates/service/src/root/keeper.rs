@@ -160,14 +160,18 @@ impl Keeper {
             blocking(move || keeper.start(job, &stay, listen, bulletin)).await
         };
         resumption.into_iter().for_each(|it| it.end_once_begun(stay.folder()));
+        let mut is_guard_gone = false;
         let wait = async {
             let (mut root, folder) = (started?, stay.folder());
-            Ok(tokio::select! {
+            let how = tokio::select! {
                 how = root.wait() => how,
                 () = cancel.notified() => root.cancel(&folder, is_ending).await,
-            })
+            };
+            is_guard_gone = root.outwait_guard().await;
+            Ok(how)
         };
-        Ok((wait.await, save_remains(&self.data, &stay).await))
+        let how = wait.await;
+        Ok((how, Traces { is_guard_gone, ..save_remains(&self.data, &stay).await }))
     }
 
     fn start(&self, mut job: Job, stay: &Stay, listen: IpAddr, bulletin: PathBuf) -> Result<Root> {

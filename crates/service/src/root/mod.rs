@@ -34,6 +34,9 @@ const CANCEL_SILENCE_MAX: Duration = Duration::from_secs(60);
 const CANCEL_RETRY: Duration = Duration::from_millis(20);
 const CANCEL_REPEAT: Duration = Duration::from_secs(1);
 
+/// How long a dead root's guard gets to kill its commands.
+const GUARD_PATIENCE: Duration = Duration::from_secs(2);
+
 /// What a folder says of its roots, once none is live.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Traces {
@@ -41,6 +44,9 @@ pub struct Traces {
     pub has_begun: bool,
     /// The last that began may not have run `finally`.
     pub is_interrupted: bool,
+    /// On a host: as [`Root::outwait_guard`] said.
+    #[serde(default)]
+    pub is_guard_gone: bool,
 }
 
 impl Traces {
@@ -48,7 +54,7 @@ impl Traces {
         let read = move || {
             let (ending, state) = (folder.ending(), &folder.local_state);
             let has_begun = offshoot_run::residence::has_begun(state);
-            Ok(Self { ending, has_begun, is_interrupted: offshoot_run::is_interrupted(state) })
+            Ok(Self { ending, has_begun, is_interrupted: offshoot_run::is_interrupted(state), is_guard_gone: false })
         };
         blocking(read).await.unwrap_or(Self { is_interrupted: true, ..Self::default() })
     }
@@ -56,12 +62,13 @@ impl Traces {
 
 #[cfg_attr(windows, expect(clippy::large_enum_variant, reason = "nearly every root is a child"))]
 pub enum Root {
-    Child(tokio::process::Child),
-    /// An earlier service started it.
-    Found {
-        lock: File,
-        pid: Option<u32>,
+    Child {
+        child: tokio::process::Child,
+        /// The root and its guard hold a lock on it, by their own descriptor.
+        stdout: Option<File>,
     },
+    /// An earlier service started it.
+    Found { lock: File, pid: Option<u32> },
 }
 
 impl Root {
@@ -84,7 +91,7 @@ impl Root {
     /// Says how it ended. Cancelling this loses nothing.
     pub async fn wait(&mut self) -> String {
         match self {
-            Self::Child(child) => {
+            Self::Child { child, .. } => {
                 child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string())
             }
             Self::Found { lock, .. } => {
@@ -117,10 +124,21 @@ impl Root {
         }
     }
 
+    /// For a root that has ended. Says whether its own commands are known to be gone.
+    pub async fn outwait_guard(&self) -> bool {
+        let Self::Child { stdout: Some(stdout), .. } = self else { return false };
+        let wait = async {
+            while is_held(stdout).unwrap_or(true) {
+                tokio::time::sleep(RECHECK_MIN).await;
+            }
+        };
+        timeout(GUARD_PATIENCE, wait).await.is_ok()
+    }
+
     /// `None` once it has ended, and if the service that started it died before noting its id.
     pub fn pid(&self) -> Option<u32> {
         match self {
-            Self::Child(child) => child.id(),
+            Self::Child { child, .. } => child.id(),
             Self::Found { lock, pid, .. } => pid.filter(|_| is_held(lock).unwrap_or(false)),
         }
     }

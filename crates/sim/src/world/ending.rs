@@ -9,7 +9,7 @@ use offshoot_core::{Engine, EngineReport, Outcome, Request, Run, Status, Time};
 use offshoot_graph::{Node, OnFailure, Op};
 
 /// The ids of each incarnation's engines start this far from the last one's.
-const IDS_PER_INCARNATION: u64 = 1_000_000_000;
+pub const IDS_PER_INCARNATION: u64 = 1_000_000_000;
 /// A run that takes more steps is going round in circles. Ordinary runs take a few thousand.
 const STEPS_MAX: u64 = 600_000;
 /// Unless its program has so much data that this many steps for each window of it come to more.
@@ -75,6 +75,7 @@ impl World<'_> {
         forecast.recall(scenario.history.past());
         let run = Run {
             ended: None,
+            succession: self.succession(),
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),
             secrets: Default::default(),
@@ -97,12 +98,14 @@ impl World<'_> {
 
     fn resume(&mut self) {
         self.count("resumes");
+        self.note_roots_exit();
         self.phase = Phase::Down;
         self.record.destruction = true;
         let starving = self.orchestrator.starving && self.weather.deadline.is_some();
         self.orchestrator = Orchestrator::default();
         self.orchestrator.starving = starving;
-        let time = self.soon(self.scenario.settings.lease * 2);
+        let lease = self.scenario.settings.lease;
+        let time = self.soon(if self.scenario.is_served { lease / 8 } else { lease * 2 });
         self.at(time, Due::StartRoot);
     }
 

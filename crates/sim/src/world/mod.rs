@@ -11,6 +11,7 @@ mod journal;
 mod machine;
 mod network;
 mod orchestrator;
+mod quiet;
 mod runner;
 mod scene;
 mod spool;
@@ -80,6 +81,7 @@ pub struct World<'a> {
     network: Network,
     meddling: Meddling<'a>,
     orchestrator: Orchestrator,
+    quiet: quiet::Quiet,
     storage: Storage,
     journal: Journal,
     cache: Cache,
@@ -129,6 +131,7 @@ impl<'a> World<'a> {
             network: Network::default(),
             meddling: Meddling::None,
             orchestrator: Orchestrator::default(),
+            quiet: Default::default(),
             storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
             journal: Journal::default(),
             cache: Cache::default(),
@@ -218,6 +221,7 @@ impl<'a> World<'a> {
             Due::Ambush(hazard, victim) => self.spring(hazard, victim)?,
             Due::StartRoot => self.start_root()?,
         }
+        self.answer_if_quiet()?;
         self.storage.lock().failure.take().map_or(Ok(true), Err)
     }
 

@@ -50,7 +50,7 @@ impl World<'_> {
         self.at(self.orchestrator.orders_at, Due::Order(self.root, order));
     }
 
-    fn notify(&mut self, notice: Notice) {
+    pub(super) fn notify(&mut self, notice: Notice) {
         self.orchestrator.notices_at = self.orchestrator.notices_at.max(self.soon(self.scenario.timing.control));
         self.at(self.orchestrator.notices_at, Due::On(self.root, Task::Input(Input::Notice(notice))));
     }
@@ -75,6 +75,7 @@ impl World<'_> {
                 }
             }
             Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. } => {}
+            Order::Quiesce { roots } => self.quiesce(roots),
             Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
             Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
                 self.orchestrator.waking.insert(engine, runner);

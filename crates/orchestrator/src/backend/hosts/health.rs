@@ -58,6 +58,11 @@ impl Health {
         self.starting.remove(&key).is_some() && self.fail(now, key)
     }
 
+    /// The engine has no root to be heard by.
+    pub fn excuse(&mut self, key: Key) {
+        self.starting.remove(&key);
+    }
+
     fn fail(&mut self, now: Duration, key: Key) -> bool {
         let rest = match &self.trouble {
             None => REST_MIN,

@@ -11,6 +11,7 @@ use crate::protocol::{Reply, Session};
 use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
 use crate::transport::{Reader, Writer, within};
 use health::Trust;
+use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
@@ -48,6 +49,9 @@ pub(crate) struct Join {
     /// Those of them that use each of its GPUs.
     #[serde(default)]
     pub gpu_users: Vec<Vec<Key>>,
+    /// It understands [`ToHost::Orphan`].
+    #[serde(default)]
+    pub orphans: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +60,7 @@ pub(crate) enum ToHost {
     Launch(Box<Launch>),
     LaunchRoot(RootTicket),
     Stop { key: Key, grace: Duration },
+    Orphan { key: Key, engine: EngineId },
     Pong,
 }
 
@@ -108,6 +113,7 @@ struct Host {
     machine: Machine,
     roots: RootPlaces,
     leaving: bool,
+    orphans: bool,
     orders: mpsc::Sender<ToHost>,
 }
 
@@ -220,6 +226,7 @@ impl Table {
                 machine,
                 roots: RootPlaces::default(),
                 leaving: false,
+                orphans: join.orphans,
                 orders,
             },
         );
@@ -368,6 +375,15 @@ impl Backend for Hosts {
         {
             log!("host {:?} starts engines again", machine.offer.name);
             table.report(Report::Room);
+        }
+    }
+
+    fn orphan(&mut self, key: Key, engine: EngineId) {
+        let table = &mut *self.0.lock().unwrap();
+        let Some(&id) = table.locations.get(&key) else { return };
+        if let Some(host) = table.hosts.get_mut(&id).filter(|host| host.orphans) {
+            host.machine.health.excuse(key);
+            table.send(id, ToHost::Orphan { key, engine });
         }
     }
 

@@ -142,6 +142,14 @@ impl Stock {
         Some(*machine)
     }
 
+    /// Whether it is to be a blank one, and no process has been told so.
+    pub fn lacks_ticket(&self, engine: Key) -> bool {
+        match self.engines.get(&engine) {
+            Some(Engine::On(machine)) => self.machines[machine].state == State::Promised(engine),
+            other => other.is_some(),
+        }
+    }
+
     pub fn engine_on(&self, machine: Key) -> Option<Key> {
         let State::Taken(engine) = self.machines.get(&machine)?.state else { return None };
         Some(engine)
@@ -362,7 +370,7 @@ impl Stock {
         if let Some(key) = latest.filter(|_| kind.owed() > kind.starting.len()) {
             kind.settle(key);
             self.engines.remove(&key);
-            self.reports.extend([Report::Exited { key, reason, survivor: None }, Report::Gone { key }]);
+            self.reports.extend([Report::Exited { key, reason, survivor: None, is_quiet: true }, Report::Gone { key }]);
         }
     }
 

@@ -6,6 +6,7 @@ mod notes;
 mod on_host;
 mod outlasting;
 mod release;
+mod root_names;
 
 use super::database::Db;
 use super::rows::{self, Row};
@@ -33,6 +34,7 @@ struct Supervisor {
     /// Raised once the row is no longer in this term, which ends the supervisor where it stands. Any root carries on,
     /// for the next term to deal with.
     dismissal: Arc<Notify>,
+    roots: root_names::RootNames,
     room_wait: RoomWait,
     /// Most of the disk was free after it had last stopped the run.
     had_ample_room: bool,
@@ -69,6 +71,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         adoption,
         traces_on_host: None,
         dismissal: dismissal.clone(),
+        roots: Default::default(),
         room_wait: RoomWait::default(),
         had_ample_room: false,
     };
@@ -159,7 +162,7 @@ impl Supervisor {
         }
     }
 
-    async fn assignment(&self, mode: StartMode) -> Result<Assignment> {
+    async fn assignment(&mut self, mode: StartMode) -> Result<Assignment> {
         let read = || {
             let id = self.row.run.id.clone();
             self.queue.database.read(move |db| rows::submission_and_secrets(db, &id))
@@ -170,14 +173,16 @@ impl Supervisor {
         let submission =
             submission.map(|it| self.queue.keys.decrypt_parameters(&self.row.run.id, it.clone()).unwrap_or(it));
         let submission = submission.map(|submission| crate::model::Submission { secrets, ..submission });
-        Ok(self.queue.assignment(&self.row, submission, mode))
+        Ok(self.roots.name(self.queue.assignment(&self.row, submission, mode)))
     }
 
     /// A root that `is_ending` anyway isn't told of a cancel.
     async fn watch(&mut self, mut root: Root, is_ending: bool) -> String {
-        match self.unless_cancelled(root.wait()).await {
+        let how = match self.unless_cancelled(root.wait()).await {
             Some(how) => how,
             None => root.cancel(&self.folder, is_ending).await,
-        }
+        };
+        self.roots.note_end(root.outwait_guard().await);
+        how
     }
 }

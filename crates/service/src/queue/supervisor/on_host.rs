@@ -39,6 +39,7 @@ impl Supervisor {
                 if let Err(Error::Unavailable(why)) = &how {
                     log!("host {host:?} can't start the root of run {id}: {why}");
                 }
+                self.roots.note_end(traces.is_guard_gone);
                 self.traces_on_host = Some(traces);
                 how.map(RootEnd::Exited)
             }
