@@ -23,7 +23,7 @@ fn an_end_that_comes_with_a_signal_is_not_the_end_of_the_input() {
     drop(run.take_input());
     folder.release("finally");
     let state = run.ends("cancelled").state;
-    let mut resumed = folder.resume(&state, "--compare-stdin");
+    let mut resumed = folder.resume(&state, "");
     offer(&mut resumed, b"first second");
     resumed.succeeds();
     assert_eq!(folder.text("out"), "first second");
@@ -38,10 +38,10 @@ fn resume_compares_the_input_that_was_dropped() {
     let (state, _) = run.crash();
     let mut other = input.clone();
     other[0] ^= 1;
-    let mut refused = folder.resume(&state, "--compare-stdin");
+    let mut refused = folder.resume(&state, "");
     offer(&mut refused, &other);
     refused.ends("failed").assert_says("differs in its first");
-    let mut resumed = folder.resume(&state, "--compare-stdin");
+    let mut resumed = folder.resume(&state, "");
     offer(&mut resumed, &input);
     resumed.succeeds();
     assert_same(&folder.read("out"), &input);

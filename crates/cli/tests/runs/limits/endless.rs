@@ -129,7 +129,7 @@ fn what_old_items_have_stored_is_removed_and_they_never_run_again() {
         run.until("the item is shown", |_| folder.has("out") && folder.text("out").lines().count() == lines);
     }
     let (state, _) = run.crash();
-    let mut run = folder.resume(&state, "--compare-stdin");
+    let mut run = folder.resume(&state, "");
     run.take_input().write_all("line\n".repeat(lines + 1).as_bytes()).unwrap();
     run.succeeds();
     assert_eq!(folder.text("out"), String::from_iter((1..=lines + 1).map(|n| format!("{n}\n"))));
@@ -146,7 +146,7 @@ fn the_oldest_events_and_logs_make_room_for_the_newest() {
     let mut run = folder.start_in("state", program, "--log-limit 1MiB -q");
     run.feed(numbers(150).as_bytes());
     run.until("those are shown", |events| events.acknowledged("out") == 150);
-    let mut run = folder.resume(&run.crash().0, "-q --compare-stdin");
+    let mut run = folder.resume(&run.crash().0, "-q");
     run.take_input().write_all(numbers(300).as_bytes()).unwrap();
     run.succeeds();
     let disk_bytes = |name: &str| folder.path(&format!("state/{name}")).metadata().unwrap().blocks() as usize * 512;

@@ -40,10 +40,10 @@ fn outlast_everything(state: &str) {
     until_acknowledged(&mut run, BYTES / 4 * 3);
     let (state, _) = run.crash();
 
-    let mut short = folder.resume(&state, &format!("{SPOOL} --compare-stdin"));
+    let mut short = folder.resume(&state, SPOOL);
     feed(&mut short, &input[..MIB], true);
     short.ends("failed").assert_says(&format!("ends after {MIB} bytes"));
-    let mut run = folder.resume(&state, &format!("{SPOOL} --compare-stdin"));
+    let mut run = folder.resume(&state, SPOOL);
     feed(&mut run, &input, true);
     run.succeeds();
     assert_same(&folder.read("out"), &xor(input, 3));
@@ -137,7 +137,7 @@ fn stdin_outlasts_the_spool_through_large_batches_and_a_crash() {
     until_acknowledged(&mut run, input.len() / 2 - 4 * MIB);
     let (state, _) = run.crash();
     drop(feeder.join());
-    let mut run = folder.resume(&state, "--spool 16MiB --compare-stdin");
+    let mut run = folder.resume(&state, "--spool 16MiB");
     feed(&mut run, input.as_bytes(), true);
     run.succeeds();
     assert_same(&folder.read("out"), input.as_bytes());

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two runs with two `same_path` steps each can wait for one another for good, if the input of the one that waits is over half of the free scratch disk.
+# Two runs with two `same_path` steps each wait for one another. The one with the short deadline ends by name, and frees the other.
 . "$(dirname "$0")/../lib.sh"
 mkdir small; mount -t tmpfs -o size=100m small small || exit 99
 trap 'kill -9 $PIDS 2> /dev/null; wait; cd /; umount -l "$W/small"; rm -rf "$W"' EXIT
