@@ -13,6 +13,7 @@ use crate::syncs::{Syncs, map_shares};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Work on this many whole files is worth a thread.
@@ -20,14 +21,40 @@ const SHARE_SINKS_MIN: usize = 8;
 /// How long a root looks for the object of an upload that has gone, which the last root may have been completing.
 const LAST_COMPLETION_WAIT: Duration = Duration::from_secs(20);
 
-pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<()> {
-    let mut newest = BTreeMap::<u64, SinkState>::new();
-    for ack in acks {
-        let state: SinkState = decode(ack)?;
-        if newest.get(&state.id).is_none_or(|known| known.position() < state.position()) {
-            newest.insert(state.id, state);
+/// A sink, and the state that it is to show.
+type Due = (SharedSink, Arc<SinkState>);
+
+/// The furthest state of each sink. They stay encoded until their turn, since there may be very many.
+#[derive(Default)]
+struct Newest<'a> {
+    files: Vec<&'a [u8]>,
+    uploads: Vec<&'a [u8]>,
+    others: Vec<&'a [u8]>,
+}
+
+impl<'a> Newest<'a> {
+    fn of(acks: &[&'a [u8]]) -> Result<Self> {
+        let mut furthest = BTreeMap::new();
+        for &ack in acks {
+            let state: SinkState = decode(ack)?;
+            if furthest.get(&state.id).is_none_or(|&(known, _)| known < state.position()) {
+                furthest.insert(state.id, (state.position(), ack));
+            }
         }
+        let mut newest = Self::default();
+        for (_, ack) in furthest.into_values() {
+            match decode::<SinkState>(ack)?.kind {
+                Kind::File => newest.files.push(ack),
+                Kind::Uploads => newest.uploads.push(ack),
+                _ => newest.others.push(ack),
+            }
+        }
+        Ok(newest)
     }
+}
+
+pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> Result<()> {
+    let Newest { files, uploads, others } = Newest::of(acks)?;
     let _committing = root.misses.committing.lock();
     *root.route.lock() = Route::default();
     root.rivals.lock().clear();
@@ -35,55 +62,51 @@ pub fn commit(root: &Root, record: &[u8], acks: &[&[u8]], is_salvage: bool) -> R
     _ = root.claims.lock().take_late_clash();
     let mut syncs = Syncs::default();
     let batch = Mutex::new(Vec::new());
-    let prepare = |state: &SinkState, syncs: &mut Syncs| {
-        if let Some(sink) = Sinks::find(root, state)?
-            && sink.lock().prepare(root, state, syncs)?
+    let prepare = |ack: &[u8], syncs: &mut Syncs| {
+        let state = Arc::new(decode(ack)?);
+        if let Some(sink) = Sinks::find(root, &state)?
+            && sink.lock().prepare(root, &state, syncs)?
         {
-            batch.lock().push((sink, state.clone()));
+            batch.lock().push((sink, state));
         }
         Ok(())
     };
-    let (uploads, local): (Vec<_>, Vec<_>) = newest.into_values().partition(|state| state.kind == Kind::Uploads);
-    let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|state| state.kind == Kind::File);
-    let prepare_all =
-        |states: &[SinkState], syncs: &mut Syncs| states.iter().try_for_each(|state| prepare(state, syncs));
+    let prepare_all = |acks: &[&[u8]], syncs: &mut Syncs| acks.iter().try_for_each(|ack| prepare(ack, syncs));
     let prepared = prepare_all(&others, &mut syncs).and_then(|()| syncs.gather(&files, SHARE_SINKS_MIN, prepare_all));
-    let prepared = prepared.and_then(|()| remote::at_once(&uploads, |state| prepare(state, &mut Syncs::default())));
-    drop((uploads, files, others));
-    let (sinks, acks): (Vec<_>, Vec<_>) = batch.into_inner().into_iter().unzip();
+    let prepared = prepared.and_then(|()| remote::at_once(&uploads, |ack| prepare(ack, &mut Syncs::default())));
+    let batch: Vec<Due> = batch.into_inner();
     // Even after a refusal, since the new folders of other sinks are among them.
     let new_folders = std::mem::take(&mut *root.unsynced.lock());
     let synced = syncs.run().and(new_folders.run());
     synced
-        .inspect_err(|fault| sinks.iter().for_each(|sink| sink.lock().drop_unpublished(root, fault)))
+        .inspect_err(|fault| batch.iter().for_each(|(sink, _)| sink.lock().drop_unpublished(root, fault)))
         .and(prepared)?;
     footprint::check_if_suspicious(root)?;
     root.claims.lock().take_late_clash()?;
-    back_up(root, acks.iter())?;
-    let entry = if is_salvage { Entry::Salvaged { record, acks } } else { Entry::Commit { record, acks } };
-    root.journal.append(&entry)?;
-    let (Entry::Commit { acks, .. } | Entry::Salvaged { acks, .. }) = entry else { unreachable!("it is one of those") };
-    if acks.iter().any(|state| state.kind == Kind::Uploads) {
+    let states = Vec::from_iter(batch.iter().map(|(_, state)| &**state));
+    back_up(root, states.iter().copied())?;
+    root.journal.append_commit(record, &states, is_salvage)?;
+    if states.iter().any(|state| state.kind == Kind::Uploads) {
         root.journal.append(&Entry::Completing)?;
     }
     root.journal.sync()?;
-    publish(root, sinks.into_iter().zip(acks).collect())
+    publish(root, batch)
 }
 
 /// Makes journalled states visible. Every step of it can be done again.
-fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
+fn publish(root: &Root, batch: Vec<Due>) -> Result<()> {
     let mut syncs = Syncs::default();
     let (uploads, local): (Vec<_>, Vec<_>) = batch.iter().partition(|(_, state)| state.kind == Kind::Uploads);
     // These first, so that a commit which has to be revoked has shown nothing else.
     remote::at_once(&uploads, |(sink, state)| sink.lock().publish(root, state, &mut Syncs::default()))?;
     let (files, others): (Vec<_>, Vec<_>) = local.into_iter().partition(|(_, state)| state.kind == Kind::File);
-    let publish_all = |share: &[&(SharedSink, SinkState)], syncs: &mut Syncs| {
+    let publish_all = |share: &[&Due], syncs: &mut Syncs| {
         share.iter().try_for_each(|(sink, state)| sink.lock().publish(root, state, syncs))
     };
     publish_all(&others, &mut syncs)?;
     syncs.gather(&files, SHARE_SINKS_MIN, publish_all)?;
     syncs.run()?;
-    back_up(root, batch.iter().map(|(_, state)| state))?;
+    back_up(root, batch.iter().map(|(_, state)| &**state))?;
     root.footprint.flush()?;
     if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout | Kind::Uploads)) {
         crate::lost_disks::note_landmarks(root)?;
@@ -91,7 +114,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
     let settles = |state: &SinkState| state.complete && state.kind != Kind::Stdout;
     for (_, state) in &batch {
         let entry = if settles(state) { Entry::Settled } else { Entry::Published };
-        root.journal.append(&entry(state.clone()))?;
+        root.journal.append(&entry(SinkState::clone(state)))?;
     }
     // Once an output is reported, anyone may take it away, and only the journal can say that it was there.
     if batch.iter().any(|(_, state)| !matches!(state.kind, Kind::Stored | Kind::Stdout)) {
@@ -116,7 +139,7 @@ fn publish(root: &Root, batch: Vec<(SharedSink, SinkState)>) -> Result<()> {
 
 /// An object counts only once the store has completed it. If the store has lost one of an unfinished commit, the run
 /// goes back to before that commit, for which nothing has been dropped yet. `last_acks` came with the last record.
-pub fn revoke_if_lost(root: &Root, summary: &mut Summary, last_acks: &[SinkState]) -> Result<()> {
+pub fn revoke_if_lost(root: &Root, summary: &mut Summary, last_acks: &[Arc<SinkState>]) -> Result<()> {
     let unfinished = || summary.sinks.values().filter(|sink| !sink.is_published());
     let mut lost = None;
     for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
@@ -149,6 +172,9 @@ pub fn recover(root: &Root, sinks: impl Iterator<Item = OpenSink>) -> Result<()>
         let sink = root.sinks.lock().recall(open);
         if !is_published {
             sink.lock().prepare_again(root, &mut syncs)?;
+            if root.sinks.lock().is_crowded() {
+                sink.lock().rest();
+            }
             unfinished.push((sink, acknowledged));
         }
     }

@@ -34,7 +34,7 @@ pub(crate) struct Recalled {
     /// The trees that the last commit settled. Its root may have died before it removed their staging folders.
     untidy: Vec<SinkState>,
     /// What the engine's last record was committed with.
-    last_acks: Vec<SinkState>,
+    last_acks: Vec<Arc<SinkState>>,
     revocation: Revocation,
 }
 
@@ -144,7 +144,7 @@ impl Recalled {
         let (uploaded, relinked) = (OnceLock::new(), Relinked::new(&folder.path));
         let (mut stored_bytes, mut placed, mut has_read_login) = (0, BTreeMap::new(), false);
         let mut revocation = Revocation::default();
-        let mut recall = |entry: &Entry, last_acks: &mut Vec<SinkState>| match entry {
+        let mut recall = |entry: &Entry, last_acks: &mut Vec<Arc<SinkState>>| match entry {
             Entry::Begin(_) => untidy.clear(),
             Entry::Record(_) | Entry::Revoked => last_acks.clear(),
             Entry::Commit { record: [], .. } => {}

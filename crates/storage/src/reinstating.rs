@@ -11,6 +11,7 @@ use crate::remote::Completion;
 use crate::root::Root;
 use crate::sinks::{Kind, SinkState};
 use offshoot_treatment::Fault;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Gives what must stay of one of the engine's records if its progress is dropped, or `None` if it can't be.
@@ -19,7 +20,7 @@ pub type WithoutProgress<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
 /// The journal's last revocation, while nothing has been acknowledged since.
 #[derive(Default)]
 pub struct Revocation {
-    acks: Vec<SinkState>,
+    acks: Vec<Arc<SinkState>>,
     /// How many the journal has.
     count: usize,
     /// The last root before it.
@@ -28,7 +29,7 @@ pub struct Revocation {
 
 impl Revocation {
     /// Call it for each entry. `last_acks` came with the last record before that.
-    pub fn recall(&mut self, entry: &Entry, last_acks: &[SinkState]) {
+    pub fn recall(&mut self, entry: &Entry, last_acks: &[Arc<SinkState>]) {
         match entry {
             Entry::Begin(_) => self.incarnation = 1,
             Entry::Revoked => (self.acks, self.count) = (last_acks.into(), self.count + 1),
@@ -59,7 +60,7 @@ impl Revocation {
         }
         let Some(records) = self.records(root, without_progress)? else { return Ok(false) };
         let acknowledge = |summary: &mut Summary| {
-            self.acks.iter().for_each(|ack| summary.apply(&Entry::Acknowledged(ack.clone())));
+            self.acks.iter().for_each(|ack| summary.apply(&Entry::Acknowledged(SinkState::clone(ack))));
         };
         root.journal.compact_and_revise(records, None, acknowledge)?;
         acknowledge(summary);

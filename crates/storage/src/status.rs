@@ -207,8 +207,11 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     let is_abandoned = |sink: &OpenSink| sink.acknowledged.is_first() && (sink.is_abandoned || summary.has_succeeded);
     for sink in summary.sinks.values().filter(|sink| !is_abandoned(sink)) {
         let staging = Some(path_from_bytes(&sink.staging)).filter(|staging| staging.exists());
-        let state =
-            if is_in_doubt { sink.published.clone() } else { shown(sink, header.run_id, &base, staging.as_deref()) };
+        let state = if is_in_doubt {
+            SinkState::clone(&sink.published)
+        } else {
+            shown(sink, header.run_id, &base, staging.as_deref())
+        };
         outputs.extend(describe(&state, &sink.acknowledged, staging.filter(|_| !state.complete)));
     }
     outputs.sort_by(|a, b| a.path.cmp(&b.path));
@@ -241,7 +244,7 @@ fn shown(sink: &OpenSink, run_id: u64, base: &Path, staging: Option<&Path>) -> S
     let state = if is_unpublished { &sink.published } else { state };
     // Until the last rename, some acknowledged bytes are only staged.
     let is_staged = matches!(state.kind, Kind::File | Kind::Tree) && staging.is_some();
-    SinkState { complete: state.complete && !is_staged, ..state.clone() }
+    SinkState { complete: state.complete && !is_staged, ..SinkState::clone(state) }
 }
 
 fn describe(state: &SinkState, journalled: &SinkState, staging: Option<PathBuf>) -> Option<OutputStatus> {

@@ -26,6 +26,11 @@ pub(super) trait Stored: Default {
 
     fn journalled(&self, path: &Path) -> impl Iterator<Item = journal::Entry>;
 
+    /// Whether most of it is in use elsewhere. Putting it away would free nothing, and bringing it back would make a copy.
+    fn is_shared(&self) -> bool {
+        false
+    }
+
     /// Takes back one of the entries that [`Self::journalled`] gave.
     fn restore(entries: &mut BTreeMap<Path, Self>, journalled: journal::Entry);
 }
@@ -66,6 +71,12 @@ impl Stored for Entry {
 
     fn journalled(&self, path: &Path) -> impl Iterator<Item = journal::Entry> {
         self.updates(path).map(journal::Entry::Update)
+    }
+
+    fn is_shared(&self) -> bool {
+        let all = || self.checkpoints.iter().chain(&self.committed);
+        let has_others = |one| Arc::strong_count(one) > all().filter(|it| Arc::ptr_eq(it, one)).count();
+        all().any(|checkpoint| checkpoint.weight() > LEAF_BYTES_MAX && has_others(checkpoint))
     }
 
     fn restore(entries: &mut BTreeMap<Path, Self>, journalled: journal::Entry) {
@@ -212,9 +223,7 @@ impl<E: Stored> Leaves<E> {
         } else if leaf.entries.len() > 1 && leaf.weight > LEAF_BYTES_MAX.min(self.bytes_max / LEAVES_IN_MEMORY_MIN) {
             self.split(&first);
         }
-        while self.charge.bytes() > self.bytes_max && self.in_memory.len() > 2 {
-            self.put_oldest_away();
-        }
+        self.keep_to_limit();
         // In proportion where the limits are tiny.
         let bytes_a_leaf = INDEX_BYTES_A_LEAF.min(self.bytes_max / 1024);
         self.index_charge.set((self.leaves.len() - self.in_memory.len()) as u64 * bytes_a_leaf);
@@ -232,8 +241,22 @@ impl<E: Stored> Leaves<E> {
         self.leaves.insert(middle, Leaf { entries, weight, record: None, used_at: Some(self.uses) });
     }
 
-    fn put_oldest_away(&mut self) {
-        let (_, first) = self.in_memory.pop_first().expect("there is one in memory");
+    /// Puts the oldest leaves away, but never the last two.
+    fn keep_to_limit(&mut self) {
+        let (mut allowed, mut from) = (self.bytes_max, 0);
+        while self.charge.bytes() > allowed && self.in_memory.range(from..).nth(2).is_some() {
+            let (&used_at, first) = self.in_memory.range(from..).next().expect("there are three");
+            let leaf = &self.leaves[first];
+            if leaf.weight > LEAF_BYTES_MAX && leaf.entries.values().any(E::is_shared) {
+                (allowed, from) = (allowed + leaf.weight, used_at + 1);
+            } else {
+                self.put_away(used_at);
+            }
+        }
+    }
+
+    fn put_away(&mut self, used_at: u64) {
+        let first = self.in_memory.remove(&used_at).expect("it is in memory");
         let leaf = self.leaves.get_mut(&first).expect("the leaf exists");
         let record = leaf.record.take().unwrap_or_else(|| (self.archive)(leaf.encode()));
         self.charge.set(self.charge.bytes() - leaf.weight);
@@ -255,6 +278,22 @@ mod tests {
         assert!(taken.sum::<usize>() as u64 <= index.bytes());
         leaves.prune(vec![0]..vec![1], |_, entry| entry.settled = None);
         assert!(index.bytes() <= INDEX_BYTES_A_LEAF);
+    }
+
+    #[test]
+    fn a_large_checkpoint_that_is_in_use_is_never_copied() {
+        let [charge, index] = [(); 2].map(|()| Account::default().charge(0));
+        let mut leaves: Leaves = Leaves::new(charge, index, 32 << 10, Arc::new(Record::in_memory));
+        let crowd_out = |leaves: &mut Leaves| {
+            (0..2000).for_each(|item| leaves.change(vec![1, item], |entry| entry.settled = Some(Pos::START)));
+        };
+        let large = Arc::new(Checkpoint { inner: vec![Default::default(); 1000], ..Checkpoint::default() });
+        leaves.change(vec![0], |entry| entry.committed = Some(large.clone()));
+        crowd_out(&mut leaves);
+        assert!(Arc::ptr_eq(&large, &leaves.get(&[0], |entry| entry.committed.clone()).unwrap()));
+        drop(large);
+        crowd_out(&mut leaves);
+        assert!(leaves.charge.bytes() <= 32 << 10);
     }
 
     #[test]

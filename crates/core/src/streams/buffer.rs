@@ -284,10 +284,13 @@ impl Buffer {
     /// Everything from the start up to `end`, if it is all in memory.
     pub fn whole(&self, end: u64) -> Option<Vec<Piece>> {
         let mut reached = 0;
-        let pieces = self.cells.iter().map(|cell| {
+        let mut pieces = self.cells.iter().map(|cell| {
             (std::mem::replace(&mut reached, cell.end.offset) == cell.start.offset).then(|| cell.piece().cloned())?
         });
-        pieces.collect::<Option<Vec<Piece>>>().filter(|_| reached == end)
+        // Checkpoints keep it, so it has no spare room.
+        let mut whole = Vec::with_capacity(self.cells.len());
+        pieces.try_for_each(|piece| piece.map(|piece| whole.push(piece)))?;
+        (reached == end).then_some(whole)
     }
 
     /// Whether it has everything from the start up to `end`, in memory or on disk.

@@ -130,6 +130,11 @@ fn bare_id(order: &JournalOrder) -> Option<u64> {
     (record.is_empty() && acks.is_empty()).then_some(*id)
 }
 
+/// The first isn't copied, since it may be large.
+fn join<T>(all: &mut Vec<T>, more: Vec<T>) {
+    if all.is_empty() { *all = more } else { all.extend(more) }
+}
+
 impl Group {
     /// Takes commits until it is full, and gives back any other order that it meets. Those of stored streams stay apart,
     /// so that they don't fail with an output.
@@ -150,15 +155,15 @@ impl Group {
             match order {
                 JournalOrder::Append { record } if is_healthy && !self.is_revocable => {
                     self.has_plain_records = true;
-                    self.record.extend(record);
+                    join(&mut self.record, record);
                 }
                 JournalOrder::Commit { id, record, acks } if !(self.has_plain_records && is_revocable(&acks)) => {
                     self.ids.push(id);
                     self.printing.extend(acks.iter().any(|ack| Store::ends_stdout(&ack.state)).then_some(id));
                     self.claims.extend((acks.is_empty() && offshoot_core::is_claim(&record)).then_some(id));
                     self.is_revocable |= is_revocable(&acks);
-                    self.record.extend(record);
-                    self.acks.extend(acks);
+                    join(&mut self.record, record);
+                    join(&mut self.acks, acks);
                 }
                 JournalOrder::Seal => self.seals = true,
                 other => return Some(other),

@@ -5,6 +5,7 @@ use crate::seal::Seal;
 use crate::sinks::{Piping, PrintedFile, SinkState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
@@ -15,7 +16,7 @@ pub enum Entry<'a> {
     Record(&'a [u8]),
     Commit {
         record: &'a [u8],
-        acks: Vec<SinkState>,
+        acks: Vec<Arc<SinkState>>,
     },
     /// A sink has started to stage here.
     Opened {
@@ -111,7 +112,7 @@ pub enum Entry<'a> {
     /// A commit of stored streams after one that failed. [`Entry::Revoked`] takes that one back, and leaves this.
     Salvaged {
         record: &'a [u8],
-        acks: Vec<SinkState>,
+        acks: Vec<Arc<SinkState>>,
     },
     /// Every value that the run's secrets have had, encrypted. It replaces any earlier one. 0.4.0 noted other things here.
     Secrets(Vec<u8>),
@@ -183,14 +184,15 @@ pub struct Summary {
 /// A sink that hasn't settled.
 pub struct OpenSink {
     pub staging: Vec<u8>,
-    pub acknowledged: SinkState,
-    pub published: SinkState,
+    pub acknowledged: Arc<SinkState>,
+    pub published: Arc<SinkState>,
     /// Whether its last attempt was given up, or was an earlier root's.
     pub is_abandoned: bool,
 }
 
 impl OpenSink {
     fn new(staging: Vec<u8>, state: SinkState) -> Self {
+        let state = Arc::new(state);
         Self { staging, acknowledged: state.clone(), published: state, is_abandoned: false }
     }
 
@@ -226,8 +228,8 @@ impl Summary {
                 let sink = OpenSink::new(staging.clone(), state.clone());
                 self.sinks.insert(state.id, sink);
             }
-            Entry::Acknowledged(state) => self.sink(state).acknowledged = state.clone(),
-            Entry::Published(state) => self.sink(state).published = state.clone(),
+            Entry::Acknowledged(state) => self.sink(state).acknowledged = self.shared(state),
+            Entry::Published(state) => self.sink(state).published = self.shared(state),
             Entry::Settled(state) => drop(self.sinks.remove(&state.id)),
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Sealed(seal) => self.seal = Some(*seal),
@@ -251,6 +253,12 @@ impl Summary {
         }
     }
 
+    /// Most sinks have one state for both.
+    fn shared(&self, state: &SinkState) -> Arc<SinkState> {
+        let known = self.sinks.get(&state.id).map(|sink| &sink.acknowledged).filter(|known| ***known == *state);
+        known.cloned().unwrap_or_else(|| state.clone().into())
+    }
+
     fn sink(&mut self, state: &SinkState) -> &mut OpenSink {
         let empty = || OpenSink::new(Vec::new(), state.first());
         self.sinks.entry(state.id).or_insert_with(empty)
@@ -261,6 +269,7 @@ impl Summary {
         let sinks = self.sinks.into_values().flat_map(|OpenSink { staging, acknowledged, published, is_abandoned }| {
             let abandoned = is_abandoned.then_some(Entry::Abandoned { sink: acknowledged.id, is_abandoned });
             let opened = Entry::Opened { state: acknowledged.first(), staging };
+            let [acknowledged, published] = [acknowledged, published].map(Arc::unwrap_or_clone);
             [opened, Entry::Acknowledged(acknowledged), Entry::Published(published)].into_iter().chain(abandoned)
         });
         let totals = [Entry::Incarnation(self.incarnation), Entry::Printed(self.printed)];

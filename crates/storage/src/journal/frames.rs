@@ -11,7 +11,7 @@
 //! says that it was durable. Otherwise the log ends there.
 
 use crate::error::{Context, Result, fail};
-use crate::prefix::{BLOCK_BYTES, checksum};
+use crate::prefix::{BLOCK_BYTES, Prefix, checksum};
 use bytes::{Buf, BufMut};
 use offshoot_os::read_at;
 use std::fs::File;
@@ -41,14 +41,15 @@ fn seal(offset: u64, fields: &[u8]) -> u32 {
     checksum(&[&offset.to_le_bytes(), fields].concat()) as u32
 }
 
-pub fn encode(offset: u64, durable: u64, payload: &[u8]) -> Result<Vec<u8>> {
-    let Ok(length) = u32::try_from(payload.len()) else { return fail("a journal record is larger than 4 GiB") };
-    let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len());
+/// What goes before a payload that is in these parts.
+pub fn header(offset: u64, durable: u64, parts: &[&[u8]]) -> Result<Vec<u8>> {
+    let payload = parts.iter().fold(Prefix::default(), |so_far, part| so_far.then(part));
+    let Ok(length) = u32::try_from(payload.len) else { return fail("a journal record is larger than 4 GiB") };
+    let mut frame = Vec::with_capacity(HEADER_BYTES);
     frame.put_u32_le(length);
     frame.put_u64_le(durable);
-    frame.put_u64_le(checksum(payload));
+    frame.put_u64_le(payload.crc);
     frame.put_u32_le(seal(offset, &frame));
-    frame.extend_from_slice(payload);
     Ok(frame)
 }
 

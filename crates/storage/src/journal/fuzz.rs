@@ -20,7 +20,7 @@ fn payloads() -> Vec<Vec<u8>> {
         Entry::Record(b"record"),
         Entry::Source { key: 1, identity: 2 },
         Entry::Listed { key: 1, first: 0, identities: vec![1, 2, 3] },
-        Entry::Commit { record: b"commit", acks: vec![state.clone()] },
+        Entry::Commit { record: b"commit", acks: vec![state.clone().into()] },
         Entry::Published(state.clone()),
         Entry::Printed(3),
         Entry::Settled(state),
@@ -32,7 +32,7 @@ fn payloads() -> Vec<Vec<u8>> {
 /// Each frame says that all before it was durable.
 fn journal_of(payloads: &[Vec<u8>]) -> Vec<u8> {
     payloads.iter().fold(frames::MAGIC.to_vec(), |file, payload| {
-        let frame = frames::encode(file.len() as u64, file.len() as u64, payload).unwrap();
+        let frame = [&frames::header(file.len() as u64, file.len() as u64, &[payload]).unwrap()[..], payload].concat();
         [file, frame].concat()
     })
 }

@@ -3,6 +3,7 @@
 use super::frames;
 use crate::error::{Context, Result, fail, found};
 use crate::folder::{Folder, open_private};
+use crate::prefix::BLOCK_BYTES;
 use crate::unsaved::save_again;
 use offshoot_os::{file_identity, sync_dir, write_at};
 use offshoot_treatment::Fault;
@@ -66,16 +67,25 @@ impl Log {
     }
 
     pub fn append(&self, payload: &[u8]) -> Result<()> {
+        self.append_parts(&[payload])
+    }
+
+    /// Appends them as one frame. A large one isn't copied.
+    pub fn append_parts(&self, parts: &[&[u8]]) -> Result<()> {
         let fault = self.fault.lock();
         fault.clone().map_or(Ok(()), Err)?;
         // A write would hide that a backup has been copied over the file.
         if self.file.metadata().cant("read", &self.path)?.len() != self.len() {
             return fail(format!("`{}` was overwritten while its run went on", self.path.display()));
         }
-        let frame = frames::encode(self.len(), self.durable_len(), payload)?;
-        let written = write_at(&self.file, self.len(), &frame).inspect_err(|_| _ = self.file.set_len(self.len()));
-        written.cant("write", &self.path)?;
-        self.len.fetch_add(frame.len() as u64, SeqCst);
+        let header = frames::header(self.len(), self.durable_len(), parts)?;
+        let frame = [&[&header[..]], parts].concat();
+        let write = |at: u64, bytes: &[u8]| write_at(&self.file, at, bytes).map(|()| at + bytes.len() as u64);
+        let end = match frame.iter().map(|part| part.len()).sum() {
+            ..=BLOCK_BYTES => write(self.len(), &frame.concat()),
+            _ => frame.into_iter().try_fold(self.len(), write),
+        };
+        self.len.store(end.inspect_err(|_| _ = self.file.set_len(self.len())).cant("write", &self.path)?, SeqCst);
         Ok(())
     }
 

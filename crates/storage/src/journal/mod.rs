@@ -52,7 +52,16 @@ impl Journal {
     }
 
     pub fn append(&self, entry: &Entry) -> Result<()> {
-        self.logs.read().journal.append(&encode(entry))
+        append(&self.logs.read().journal, entry)
+    }
+
+    /// Appends an [`Entry::Commit`] or an [`Entry::Salvaged`], with no copy of its record or of its states.
+    pub fn append_commit(&self, record: &[u8], acks: &[&SinkState], is_salvage: bool) -> Result<()> {
+        let bare = match is_salvage {
+            false => Entry::Commit { record: &[], acks: Vec::new() },
+            true => Entry::Salvaged { record: &[], acks: Vec::new() },
+        };
+        self.logs.read().journal.append_parts(&[&before_record(&bare, record), record, &encode(&acks)])
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -111,7 +120,7 @@ impl Journal {
             .chain(stored.into_iter().map(Entry::Settled))
             .chain(backup.map(Entry::BackedUp))
             .try_for_each(|entry| next.append(&encode(&entry)))?;
-        snapshot.into_iter().try_for_each(|record| next.append(&encode(&Entry::Record(record.as_ref()))))?;
+        snapshot.into_iter().try_for_each(|record| append(&next, &Entry::Record(record.as_ref())))?;
         logs.journal = next.replace(&logs.journal)?;
         // A frame after the sync is what tells damage to the snapshot from a torn tail.
         logs.journal.append(&encode(&Entry::Incarnation(incarnation)))
@@ -120,6 +129,18 @@ impl Journal {
     pub fn close(&self) {
         self.logs.read().journal.close();
     }
+}
+
+fn append(log: &Log, entry: &Entry) -> Result<()> {
+    match entry {
+        Entry::Record(record) => log.append_parts(&[&before_record(&Entry::Record(&[]), record), record]),
+        _ => log.append(&encode(entry)),
+    }
+}
+
+/// How an entry of this kind starts: with its variant, which takes one byte, and the length of its record.
+fn before_record(kind: &Entry, record: &[u8]) -> Vec<u8> {
+    [&encode(kind)[..1], &encode(&record.len())].concat()
 }
 
 impl crate::Store {

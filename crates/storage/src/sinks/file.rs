@@ -22,9 +22,12 @@ impl WholeFile {
     pub fn new(root: &Root, state: &SinkState) -> Result<Self> {
         let path = root.locate_output(&state.path)?;
         let staging = staging_file(root, state, &path)?;
-        let mark = staging.with_added_extension("named");
-        let mark = root.areas.find(&mark)?.unwrap_or(mark);
-        Ok(Self { id: state.id, staged: Staged::new(staging, state.id), path, mark })
+        let file = Self::at(state.id, path, staging);
+        Ok(Self { mark: root.areas.find(&file.mark)?.unwrap_or(file.mark), ..file })
+    }
+
+    pub fn at(id: u64, path: PathBuf, staging: PathBuf) -> Self {
+        Self { id, path, mark: mark_beside(&staging), staged: Staged::new(staging, id) }
     }
 
     /// Whether a root has renamed the whole file into place. Anyone may have edited it since, or taken it away.
@@ -86,6 +89,10 @@ impl Publisher for WholeFile {
 
     fn target(&self) -> Option<&Path> {
         Some(&self.path)
+    }
+
+    fn resting_place(&self) -> Option<&Path> {
+        (self.mark == mark_beside(&self.staged.path)).then_some(&self.path)
     }
 
     fn stager(&mut self) -> Option<&mut dyn Stager> {
@@ -180,6 +187,10 @@ impl Publisher for WholeFile {
     fn discard(&mut self, _root: &Root) {
         self.staged.close();
     }
+}
+
+fn mark_beside(staging: &Path) -> PathBuf {
+    staging.with_added_extension("named")
 }
 
 /// Where the file that is to become `path` is staged.

@@ -40,7 +40,7 @@ pub use repeats::Repeats;
 pub use shape::flatten;
 pub use sink::{SharedSink, Sinks};
 pub use state::{Kind, SinkState};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 pub use tree::{MANIFEST, labelled_parts};
 pub use writer::start;
 
@@ -93,6 +93,11 @@ pub trait Publisher: Send {
         None
     }
 
+    /// Where its output goes, if [`wake`] can make it again from that and its staging.
+    fn resting_place(&self) -> Option<&Path> {
+        None
+    }
+
     /// Its other half, unless that runs apart from the root.
     fn stager(&mut self) -> Option<&mut dyn Stager> {
         None
@@ -132,6 +137,15 @@ fn destination(root: &Root, state: &SinkState) -> Result<Box<dyn Publisher>> {
         Kind::Rolling(_) => Box::new(rolling::Rolling::new(root, state)?),
         Kind::Stored => Box::new(stored::Stored::new(root, state)),
     })
+}
+
+/// It looks no path up, and has to read what is staged before it trusts that.
+fn wake(state: &SinkState, place: PathBuf, staging: PathBuf) -> Box<dyn Publisher> {
+    match state.kind {
+        Kind::File => Box::new(file::WholeFile::at(state.id, place, staging)),
+        Kind::Tree => Box::new(tree::Tree::at(state.id, place, staging)),
+        _ => unreachable!("no other kind has a resting place"),
+    }
 }
 
 /// The bytes of a piece of a `Stream<Byte>`.

@@ -1,6 +1,6 @@
 //! What is known of a sink across its attempts.
 
-use super::{Kind, Publisher, SinkState, Stager, destination};
+use super::{Kind, Publisher, SinkState, Stager, destination, wake};
 use crate::claims::Bid;
 use crate::error::{Error, Result, diverged, fail, found};
 use crate::journal::{Entry, OpenSink};
@@ -19,6 +19,9 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// While more are open, those that have all their input [rest](Sink::rest).
+const AWAKE_SINKS_MAX: usize = 512;
 
 pub type SharedSink = Arc<Mutex<Sink>>;
 
@@ -46,8 +49,12 @@ impl Sinks {
             _ if sinks.is_closed => fail("the run has ended"),
             Some(digest) if state.complete && digest != state.digest() => diverged(state.name()),
             Some(_) => Ok(None),
-            None => Ok(Some(sinks.open.entry(state.id).or_insert_with(|| Sink::shared(state.first())).clone())),
+            None => Ok(Some(sinks.open.entry(state.id).or_insert_with(|| Sink::shared(state.first().into())).clone())),
         }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.open.len() > AWAKE_SINKS_MAX
     }
 
     pub fn stored_len(&self, id: u64) -> Result<Option<u64>> {
@@ -59,7 +66,7 @@ impl Sinks {
         let sinks = root.sinks.lock();
         let (whole, open) = (sinks.stored_len(id)?, sinks.open.get(&id).cloned());
         drop(sinks);
-        Ok(whole.map_or_else(|| (open.map_or(0, |sink| sink.lock().published.log.len), false), |len| (len, true)))
+        Ok(whole.map_or_else(|| (open.map_or(0, |sink| sink.lock().published_len()), false), |len| (len, true)))
     }
 
     pub fn settle(&mut self, state: &SinkState) {
@@ -77,9 +84,9 @@ impl Sinks {
 
     /// Takes over a sink from the journal.
     pub fn recall(&mut self, open: OpenSink) -> SharedSink {
-        let shared = Sink::shared(open.published);
+        let shared = Sink::shared(open.acknowledged);
         let mut sink = shared.lock();
-        (sink.acknowledged, sink.staging) = (open.acknowledged, Some(path_from_bytes(&open.staging)));
+        (sink.published, sink.staging) = (Some(open.published), Some(path_from_bytes(&open.staging)));
         sink.is_abandoned = true;
         self.open.insert(sink.acknowledged.id, shared.clone());
         drop(sink);
@@ -135,7 +142,7 @@ impl Sinks {
             sink.pause(u64::MAX);
             // A service's other runs wait for that room.
             if offshoot_os::has_lacked_room() {
-                sink.shrink(root);
+                sink.briefly(|sink| sink.shrink(root));
             }
             let is_unused = |staging: &Path| holds_nothing(staging) && !is_in_use(staging);
             if succeeded || is_hidden && sink.staging.as_deref().is_some_and(is_unused) {
@@ -157,11 +164,13 @@ pub struct Sink {
     /// Only the instance that was started with this may stage.
     generation: u64,
     /// The highest state that a commit has accepted. Nothing below it is staged again.
-    acknowledged: SinkState,
-    /// The highest state that is visible and durable.
-    published: SinkState,
+    acknowledged: Arc<SinkState>,
+    /// The highest state that is visible and durable, or `None` for the first.
+    published: Option<Arc<SinkState>>,
     /// Made when it is first needed.
     destination: Option<Box<dyn Publisher>>,
+    /// All that it keeps of its destination while it rests.
+    resting_place: Option<Box<Path>>,
     /// As the journal has it.
     staging: Option<PathBuf>,
     /// As the journal has it.
@@ -172,16 +181,20 @@ pub struct Sink {
 
 impl Sink {
     pub fn published_len(&self) -> u64 {
-        self.published.log.len
+        self.published.as_ref().map_or(0, |state| state.log.len)
     }
 
-    fn shared(published: SinkState) -> SharedSink {
-        let acknowledged = published.clone();
+    fn published(&self) -> Arc<SinkState> {
+        self.published.clone().unwrap_or_else(|| self.acknowledged.first().into())
+    }
+
+    fn shared(acknowledged: Arc<SinkState>) -> SharedSink {
         Arc::new(Mutex::new(Self {
             generation: 0,
             acknowledged,
-            published,
+            published: None,
             destination: None,
+            resting_place: None,
             staging: None,
             is_abandoned: false,
             fault: None,
@@ -189,7 +202,7 @@ impl Sink {
     }
 
     pub fn published_files(&self) -> u64 {
-        self.published.files()
+        self.published().files()
     }
 
     pub fn acknowledged(&self) -> &SinkState {
@@ -249,7 +262,7 @@ impl Sink {
     /// Gets ready for what follows `state`. If that is below what is acknowledged, it returns that: the instance
     /// must stage nothing until it gets there.
     pub fn rewind(&mut self, root: &Root, state: &SinkState) -> Result<Option<SinkState>> {
-        let acknowledged = self.acknowledged.clone();
+        let acknowledged = SinkState::clone(&self.acknowledged);
         if state.position() == acknowledged.position() && state.digest() != acknowledged.digest() {
             return Err(Fault::StaleState);
         }
@@ -278,12 +291,38 @@ impl Sink {
                 return diverged(self.acknowledged.name());
             }
             self.discard(root);
-            (self.acknowledged, self.published) = (state.first(), state.first());
+            (self.acknowledged, self.published) = (state.first().into(), None);
         }
         Ok(())
     }
 
+    /// Lets go of its destination until that is next needed. A hundred thousand may wait for one commit.
+    pub fn rest(&mut self) {
+        let made = self.destination.as_ref().filter(|made| Some(made.staging()) == self.staging.as_deref());
+        if let Some(place) = made.and_then(|made| made.resting_place()) {
+            (self.resting_place, self.destination) = (Some(place.into()), None);
+        }
+    }
+
+    fn wake(&mut self) {
+        if let Some((place, staging)) = self.resting_place.take().zip(self.staging.as_ref()) {
+            self.destination = Some(wake(&self.acknowledged, place.into(), staging.clone()));
+        }
+    }
+
+    /// One that was resting rests again after `work`.
+    fn briefly<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let was_resting = self.resting_place.is_some();
+        self.wake();
+        let result = work(self);
+        if was_resting {
+            self.rest();
+        }
+        result
+    }
+
     fn destination(&mut self, root: &Root) -> Result<&mut dyn Publisher> {
+        self.wake();
         let made = match self.destination.take() {
             Some(made) => made,
             None if self.acknowledged.is_first() => destination(root, &self.acknowledged)?,
@@ -353,18 +392,24 @@ impl Sink {
     }
 
     /// Returns false if `state` has been published already.
-    pub fn prepare(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<bool> {
+    pub fn prepare(&mut self, root: &Root, state: &Arc<SinkState>, syncs: &mut Syncs) -> Result<bool> {
         if state.position() == self.acknowledged.position()
             && !state.is_first()
             && state.digest() != self.acknowledged.digest()
         {
             return diverged(state.name());
         }
-        if state.position() <= self.published.position() || state.position() < self.acknowledged.position() {
+        if state.position() <= self.published().position() || state.position() < self.acknowledged.position() {
             return Ok(false);
         }
         self.follow_path(root, state)?;
-        let from = self.published.clone();
+        self.briefly(|sink| sink.prepare_destination(root, state, syncs))?;
+        self.acknowledged = state.clone();
+        Ok(true)
+    }
+
+    fn prepare_destination(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<()> {
+        let from = self.published();
         let destination = self.destination(root)?;
         let began_at = destination.target().map(Path::to_owned);
         destination.follow_links(root, &from)?;
@@ -372,44 +417,47 @@ impl Sink {
             root.claims.lock().release(&left, state.id);
         }
         claim(root, destination, state.id)?;
-        destination.prepare(root, &from, state, syncs)?;
-        self.acknowledged = state.clone();
-        Ok(true)
+        destination.prepare(root, &from, state, syncs)
     }
 
     /// For a commit that an earlier root left unfinished.
     pub fn prepare_again(&mut self, root: &Root, syncs: &mut Syncs) -> Result<()> {
-        let (from, to) = (self.published.clone(), self.acknowledged.clone());
+        let (from, to) = (self.published(), self.acknowledged.clone());
         self.destination(root)?.prepare_again(root, &from, &to, syncs)
     }
 
     /// Follows a failed sync. The cache may go on showing bytes that the disk lacks, so `resume` must not find them.
     pub fn drop_unpublished(&mut self, root: &Root, fault: &Fault) {
-        let published = self.published.clone();
+        let published = self.published();
         (self.fault, self.acknowledged) = (Some(fault.clone()), published.clone());
-        if let Ok(stager) = self.stager(root) {
-            _ = stager.rewind(root, &published, &published);
-            stager.pause();
-        }
+        self.briefly(|sink| {
+            if let Ok(stager) = sink.stager(root) {
+                _ = stager.rewind(root, &published, &published);
+                stager.pause();
+            }
+        });
     }
 
     pub fn publish(&mut self, root: &Root, state: &SinkState, syncs: &mut Syncs) -> Result<()> {
-        let from = self.published.clone();
-        self.destination(root)?.publish(root, &from, state, syncs)
+        let from = self.published();
+        self.briefly(|sink| sink.destination(root)?.publish(root, &from, state, syncs))
     }
 
     /// Follows `publish`, once that is durable.
-    pub fn tidy(&mut self, state: &SinkState) {
-        let from = std::mem::replace(&mut self.published, state.clone());
-        if let Some(destination) = &mut self.destination {
+    pub fn tidy(&mut self, state: &Arc<SinkState>) {
+        let from = self.published();
+        self.published = Some(state.clone());
+        self.briefly(|sink| {
+            let Some(destination) = &mut sink.destination else { return };
             if state.complete {
                 unwatch(destination.staging());
             }
             destination.tidy(&from, state);
-        }
+        });
     }
 
     fn discard(&mut self, root: &Root) {
+        self.wake();
         // An earlier root may have made its empty file.
         if self.destination.is_none()
             && self.staging.is_some()

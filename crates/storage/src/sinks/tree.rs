@@ -89,10 +89,14 @@ impl Tree {
         let shaping = Cell::new(Shaping::Over);
         let make = |staging: &Path| fs::create_dir(staging).map(|()| shaping.set(Shaping::New)).cant("write in", &dir);
         let staging = root.staging_for(state, root.staging_in(&dir, state.id), make)?;
-        let manifest = Staged::new(staging.join(MANIFEST), state.id);
-        let layout = Layout { sink: state.id, dir, staging };
+        Ok(Self { shaping: shaping.get(), ..Self::at(state.id, dir, staging) })
+    }
+
+    pub fn at(sink: u64, dir: PathBuf, staging: PathBuf) -> Self {
+        let manifest = Staged::new(staging.join(MANIFEST), sink);
+        let layout = Layout { sink, dir, staging };
         let current = Default::default();
-        Ok(Self {
+        Self {
             layout,
             manifest,
             verified: Place::default(),
@@ -102,8 +106,8 @@ impl Tree {
             files_since_pause: 0,
             batch: Batch::default(),
             batch_end: Place::default(),
-            shaping: shaping.get(),
-        })
+            shaping: Shaping::Over,
+        }
     }
 
     fn body(&mut self, index: u64) -> &mut Staged {
@@ -407,7 +411,7 @@ impl Stager for Tree {
         self.files_since_pause = 0;
         self.batch.leave_turn();
         self.bodies.values_mut().for_each(Staged::close);
-        // An emptied map keeps a node, and thousands of trees may wait for one commit.
+        // An emptied map keeps a node.
         if self.bodies.is_empty() {
             self.bodies = BTreeMap::new();
         }
@@ -418,6 +422,10 @@ impl Stager for Tree {
 impl Publisher for Tree {
     fn staging(&self) -> &Path {
         &self.layout.staging
+    }
+
+    fn resting_place(&self) -> Option<&Path> {
+        (!matches!(self.shaping, Shaping::Begun | Shaping::Prepared)).then_some(&self.layout.dir)
     }
 
     fn stager(&mut self) -> Option<&mut dyn Stager> {

@@ -249,8 +249,12 @@ impl Drop for Writer {
         }
         // It may be dropped on the engine's own thread, which mustn't wait for a commit. The files then stay open
         // until the sink is next started or has settled.
+        let rests = self.state.complete && self.store.root().is_ok_and(|root| root.sinks.lock().is_crowded());
         if let Some(mut sink) = self.sink.as_ref().and_then(|sink| sink.try_lock()) {
             sink.pause(self.generation);
+            if rests && sink.check_generation(self.generation).is_ok() {
+                sink.rest();
+            }
         }
     }
 }

@@ -337,3 +337,27 @@ fn a_staging_file_that_is_edited_in_place_is_not_acknowledged() {
         assert_fails(running.end().and_then(|state| root.commit(&state)), "has been changed or removed");
     }
 }
+
+/// Most of them rest until their commit, which is large enough to be written in parts.
+#[test]
+fn a_crowd_of_finished_sinks_is_checked_and_published_like_a_few() {
+    for (kind, path, pieces) in [("write", "/f", data(b"right")), ("write_files", "", file("f", b"right"))] {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let stage = |n: u64| engine.stage(kind, n, &format!("out/{n}{path}"), &pieces).unwrap();
+        let states = Vec::from_iter((0..600).map(stage));
+
+        let before = staged_files(base.path());
+        let edited = stage(600);
+        let is_body = |path: &_| !before.contains(path) && fs::read(path).unwrap() == b"right";
+        fs::write(staged_files(base.path()).into_iter().find(is_body).unwrap(), "wrong").unwrap();
+        assert_fails(engine.commit(&edited), "has been changed or removed");
+
+        let record = random(1, 1 << 20);
+        engine.store.commit(&record, &Vec::from_iter(states.iter().map(|state| &state[..]))).unwrap();
+        (0..600).for_each(|n| assert_eq!(fs::read(base.path().join(format!("out/{n}/f"))).unwrap(), b"right"));
+        assert_eq!(outputs(&base.path().join("state")).unwrap().iter().filter(|it| it.complete).count(), 600);
+        engine.store.finish(true).unwrap();
+        assert_eq!(staged_files(base.path()), [""; 0].map(std::path::PathBuf::from));
+    }
+}

@@ -45,12 +45,30 @@ fn linked_items_that_are_all_skipped_at_once_are_joined_in_batches() {
     assert_eq!(folder.text("out"), "false");
 }
 
+/// Each of its items saves a file, which waits for the command that lists them all.
+fn with_waiting_outputs(count: usize, sink: &str) -> String {
+    format!(
+        r#"sh("seq {count}; hold listing") | lines() | each(n => {{
+            n | bytes() | {sink}
+            if n == "{count}" {{ sh("release listing") }}
+        }}, width: 8)"#
+    )
+}
+
 #[test]
-#[ignore = "stages nearly 6,000 folders"]
+#[ignore = "saves 20,000 files one by one"]
+fn thousands_of_outputs_wait_for_a_command_within_the_limit() {
+    for sink in [r#"write("out/{n}")"#, r#"file(n) | write_files("out")"#] {
+        let folder = Folder::new();
+        folder.start_body(&with_waiting_outputs(10_000, sink), "--memory 64MiB").succeeds().assert_kept_to(64);
+        assert_eq!(folder.files("out").len(), 10_000);
+        (1..=10_000).for_each(|n| assert_eq!(folder.text(&format!("out/{n}")), n.to_string()));
+    }
+}
+
+#[test]
+#[ignore = "stages nearly 20,000 folders"]
 fn too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit() {
-    let body = r#"sh("seq 9000; hold listing") | lines() | each(n => {
-            n | bytes() | file("f{n}") | write_files("out")
-            if n == "9000" { sh("release listing") }
-        }, width: 8)"#;
-    Folder::new().start_body(body, "--memory 64MiB").ends("over_limit").assert_says("--memory").assert_kept_to(64);
+    let body = with_waiting_outputs(30_000, r#"file(n) | write_files("out")"#);
+    Folder::new().start_body(&body, "--memory 64MiB").ends("over_limit").assert_says("--memory").assert_kept_to(64);
 }
