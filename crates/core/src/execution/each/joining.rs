@@ -15,7 +15,7 @@ const INNER_BARRIERS_MAX: usize = 64;
 /// A batch of joins has one linked item for this much of the budget, of which it takes a few hundredths.
 const WORK_BYTES_A_JOIN: u64 = 256 << 10;
 /// What a finished sink takes, here and in the root's store of outputs, with its share of the commit that acknowledges it.
-const WAITING_SINK_BYTES: u64 = 2 << 10;
+const WAITING_SINK_BYTES: u64 = 2560;
 
 fn has_failures(last: &Checkpoint) -> bool {
     !last.uncaught.is_none() || last.outs.iter().any(|pos| pos.end.is_failure())
