@@ -57,9 +57,20 @@ stays in its file, and `serde_json` skips over values through a window, which gi
 The empty node, the last file's header and two of the three copies of each state are now freed, and the price is 5 KiB. At 64 MiB, 5,400
 outputs then finish in 46 MiB, and 14,000 end as `over_limit` at the 5,728th, in 43.
 
-The outputs of one cut are acknowledged by one record, so the commit can't be split. Dropping publishers between batches would save only
-the second row, and would have every output prepared twice.
-To have no limit here, the cut itself would have to be on disk.
+That cut the documented 100,000 at 256 MiB to 30,000, so a second pass took more away. These are heap bytes for each output:
+
+| Change | Saves |
+|---|---|
+| Past 512 open sinks, a finished `write` or `write_files` keeps only its two paths. Its publisher is made again for each phase of the commit, and reads what is staged again. | 950 |
+| A large record is written in parts, and never copied | 700 |
+| Sinks, commits and the journal's summary share one copy of a state, and a sink keeps none of its first | 450, by their sizes |
+| The `each`'s last checkpoint stays in its leaf while the node has it too. It was put away, and came back as a copy. | 470 |
+| A saved value has no spare room | 120 |
+
+100,000 outputs then took 339 MiB, and 74,000 took 254 of 256. So the price is 2.5 KiB, which lets 60,000 wait. The guess that the commit's
+own copies were all that stood in the way was wrong. Two thirds of the peak are there before the commit begins. The rest is the record, which lists
+every output twice, and the compaction that so large a record sets off. The outputs of one cut are acknowledged by one record, so the commit
+can't be split. To have no limit here, the cut itself would have to be on disk (`fewer-outputs-may-wait`).
 
 ## Stamps
 

@@ -11,6 +11,7 @@ Status: fixed
   (crates/storage/src/commit.rs:21-63). None of that is counted or bounded.
 - **Elsewhere.** an `each` with `after` whose items are quick commands that each save their files. Its outputs all wait for
   the last item, and 7,000 of them take 114 to 118 MiB of 64.
-- **Fix.** A waiting output is charged what it was measured to take with its commit, so the documented limit is lower.
-  Waiting outputs still can't go to disk. See [the design](../true-costs.md).
-- **Test.** `too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit`.
+- **Fix.** A waiting output takes half as much, and is charged what it was measured to take. That leaves
+  [`fewer-outputs-may-wait`](fewer-outputs-may-wait.md). See [the design](../true-costs.md).
+- **Test.** `thousands_of_outputs_wait_for_a_command_within_the_limit` and
+  `too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit`.
