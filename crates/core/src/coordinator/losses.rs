@@ -4,6 +4,7 @@
 //! a starved machine. That is little evidence against its subgraph, and a reason to start engines more slowly.
 
 use super::Coordinator;
+use super::roster::Member;
 use crate::checkpoints::{Path, without_keys};
 use crate::wire::FromRoot;
 use crate::{EngineId, Outcome, Peer, Status, Time};
@@ -33,9 +34,24 @@ pub(super) struct Losses {
     charged: BTreeMap<EngineId, Vec<Path>>,
     unannounced: Vec<EngineId>,
     next_announcement: Time,
+    /// When each engine got its first work or, once there have been losses, last said anything.
+    alive_at: BTreeMap<EngineId, Time>,
 }
 
 impl Losses {
+    pub fn note_heard(&mut self, engine: EngineId, now: Time) {
+        if !self.counts.is_empty() {
+            self.alive_at.entry(engine).and_modify(|at| *at = now);
+        }
+    }
+
+    pub fn note_employed(&mut self, engine: EngineId, now: Time, members: &BTreeMap<EngineId, Member>) {
+        if self.alive_at.len() > 2 * members.len() + PROMPT_ENGINES_MAX {
+            self.alive_at.retain(|engine, _| members.contains_key(engine));
+        }
+        self.alive_at.entry(engine).or_insert(now);
+    }
+
     pub fn has_lapsed(&self, engine: EngineId) -> bool {
         self.lapsed.contains(&engine)
     }
@@ -46,7 +62,11 @@ impl Losses {
 }
 
 impl Coordinator {
-    pub(super) fn charge(&mut self, engine: EngineId, reason: &str, subgraphs: Vec<(String, Path)>) {
+    pub(super) fn charge(&mut self, engine: EngineId, reason: &str, mut subgraphs: Vec<(String, Path)>) {
+        // Work that has lost one engine of a wave may be sent to the next, before that is known to be dead too.
+        let alive_at = self.losses.alive_at.remove(&engine).unwrap_or(Time::MAX);
+        subgraphs
+            .retain(|(_, path)| self.losses.counts.get(&without_keys(path)).is_none_or(|it| it.last_at <= alive_at));
         let paths = Vec::from_iter(subgraphs.iter().map(|(_, path)| without_keys(path)));
         if self.is_endless() {
             let Losses { counts, charged, .. } = &mut self.losses;

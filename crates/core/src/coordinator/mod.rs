@@ -251,6 +251,7 @@ impl Coordinator {
     }
 
     pub fn on_engine_message(&mut self, from: Peer, message: ToRoot, store: &CheckpointStore) {
+        self.losses.note_heard(from.id, self.now);
         match message {
             ToRoot::Hello { pid } => self.on_hello(from, pid),
             ToRoot::Want(want) => self.on_want(*want),
@@ -258,6 +259,7 @@ impl Coordinator {
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),
             ToRoot::Started { engine, subgraph, origin, losses, is_duplicate, items, path } => {
                 self.broker.working_on(engine, items, path);
+                self.losses.note_employed(engine, self.now, &self.members);
                 self.on_started_on(engine, subgraph, *origin, losses, is_duplicate);
             }
             ToRoot::Advanced { engine, items, path } => self.broker.working_on(engine, items, path),

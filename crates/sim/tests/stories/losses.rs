@@ -1,6 +1,7 @@
 //! A lost engine costs only its own work, in jobs whose outputs stay on the engines that made them.
 
 use crate::story;
+use offshoot_core::Status;
 use offshoot_sim::{Conditions, Hazard, Scene, Story};
 
 const PACK: &str = r#"exec(["pack", "differs_from=0", "works_ms=2000"], AFTER) on engine() | write("film")"#;
@@ -130,6 +131,50 @@ fn jobs_finish_although_kills_never_stop() {
     for program in shapes() {
         packed(&program).tell(|run| run.kill_one_in_every(8, 3000, 60_000));
     }
+}
+
+/// With two attempts, it runs `part0` on one engine of a pool whose other is idle.
+fn beside_an_idle_engine(script: impl Fn(&mut Scene<'_>, u64, u64)) {
+    story(
+        r#"
+        concat(range(2), exec(["gate"]).stdout | lines() | map(line => 2))
+            | each(n => exec(["part{n}"]) on pool(size: 2), width: 2) | write("data")
+        "#,
+    )
+    .with(|it| it.weather.attempts = Some(2))
+    .tell(|run| {
+        ["gate", "part0", "part1"].into_iter().for_each(|command| run.keep_running(command));
+        run.until(|run| run.processes().len() == 3);
+        let [busy, idle] = ["part0", "part1"].map(|command| run.place_of(command).unwrap());
+        run.let_exit("part1");
+        run.wait_ms(100);
+        script(run, busy, idle);
+    });
+}
+
+#[test]
+fn engines_that_die_together_count_once_against_the_attempts() {
+    beside_an_idle_engine(|run, busy, idle| {
+        run.strike(Hazard::Vanish, idle);
+        run.kill(busy);
+        run.until(|run| run.engines_lost() == 2 && run.starts("part0") == 2);
+        run.finish();
+
+        assert_eq!(Vec::from_iter(run.outcomes().iter().map(|it| it.status)), [Status::Succeeded]);
+    });
+}
+
+#[test]
+fn those_that_die_one_after_the_other_count_twice() {
+    beside_an_idle_engine(|run, busy, idle| {
+        run.kill(busy);
+        run.until(|run| run.place_of("part0") == Some(idle));
+        run.wait_ms(10);
+        run.kill(idle);
+        run.until(|run| !run.outcomes().is_empty());
+
+        assert!(run.outcomes()[0].message.contains("it lost 2 engines"), "{:?}", run.outcomes());
+    });
 }
 
 #[test]
