@@ -133,6 +133,21 @@ fn jobs_finish_although_kills_never_stop() {
     }
 }
 
+#[test]
+fn a_lost_holder_costs_nothing_once_every_item_has_read_what_they_share() {
+    let takers =
+        r#"range(3) | each(n => parts.stdout | exec(["taker{n}", "works_ms=3000"]) on pool(size: 3), width: 3)"#;
+    story(&format!(r#"{}; {takers} | write("data")"#, parts(4))).with(lend).tell(|run| {
+        run.until(|run| run.starts("part3") == 1 && run.place_of("part3").is_some());
+        let holder = run.place_of("part3").unwrap();
+        run.wait_ms(2500);
+        run.kill(holder);
+        run.finish();
+
+        assert_eq!(run.most_starts(), 1);
+    });
+}
+
 /// With two attempts, it runs `part0` on one engine of a pool whose other is idle.
 fn beside_an_idle_engine(script: impl Fn(&mut Scene<'_>, u64, u64)) {
     story(

@@ -78,6 +78,8 @@ struct Entry {
     parcel: Option<Span>,
     holder: Peer,
     shared: bool,
+    /// Whether it has been read from a stream that many read.
+    is_spread: bool,
     /// As in a [`Loan`], and whether this engine has found nothing there.
     address: Option<Bytes>,
     has_missed_cache: bool,
@@ -131,7 +133,7 @@ pub(super) enum News {
     Arrived(StreamId),
     /// Some chunks have become void.
     Voided,
-    /// One of them was unread. Of a shared one, every reader may have a copy.
+    /// One of them was unread. One that is spread doesn't count: every reader may have had what it needs.
     Missed(ChunkName),
     /// That was for lack of room.
     Overflowed,
@@ -332,6 +334,7 @@ impl Shelf {
             parcel,
             holder,
             shared,
+            is_spread: false,
             address,
             has_missed_cache: false,
             held: Weak::new(),
@@ -358,6 +361,7 @@ impl Shelf {
     pub fn refer(&mut self, name: ChunkName, shared: bool) -> Reference {
         self.touch(name);
         let entry = self.entries.get_mut(&name).expect("a void chunk is in no stream");
+        entry.is_spread |= shared;
         let [held, unread] = [&mut entry.held, &mut entry.unread].map(|weak| {
             let token = weak.upgrade().unwrap_or_else(|| Arc::new(Token(name, self.changed.clone())));
             *weak = Arc::downgrade(&token);
@@ -401,7 +405,7 @@ impl Shelf {
         entry.askers.iter().for_each(|&asker| self.tell(asker, Note::Missing(name)));
         if entry.is_referred_to() {
             self.news.push(News::Voided);
-            self.news.extend((entry.is_unread() && !entry.shared).then_some(News::Missed(name)));
+            self.news.extend((entry.is_unread() && !entry.is_spread).then_some(News::Missed(name)));
         }
     }
 }
