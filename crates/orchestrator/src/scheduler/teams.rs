@@ -54,8 +54,8 @@ impl<B: Backend> Scheduler<B> {
             if rank.priority.0 < Priority::Essential {
                 return Precedence { priority: rank.priority, share: team.share, run_priority, rank };
             }
-            // A run that holds nothing is in nobody's way, so it needn't go before a poorer team or a higher priority.
-            let is_outranked = least_held.is_some_and(|held| held < team.share.held)
+            // A run that holds nothing is in nobody's way, so it needn't go before a far poorer team or a higher priority.
+            let is_outranked = least_held.is_some_and(|held| 2 * held < team.share.held)
                 || first_wanted(&team.ranks).is_some_and(|it| self.runs[&it.key.session].priority > run.priority);
             if is_outranked && run.engines.is_empty() && self.owed.is_none() {
                 return Precedence { priority: Reverse(Priority::Wanted), share: team.share, run_priority, rank };

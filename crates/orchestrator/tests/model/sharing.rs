@@ -65,7 +65,7 @@ fn a_short_run_passes_a_long_one_and_long_ones_share_equally() {
 fn a_backlog_of_small_runs_does_not_keep_a_pool_of_higher_priority_or_a_poorer_team_to_one_engine() {
     const ONE_TEAM: &str = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa";
     const TWO_TEAMS: &str = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaab";
-    for (teams, priority, share) in [(ONE_TEAM, 1, 8), (TWO_TEAMS, 0, 4)] {
+    for (teams, priority, share) in [(ONE_TEAM, 1, 8), (TWO_TEAMS, 0, 3)] {
         let mut runs = Vec::from_iter((0..40).map(|run| (f64::from(run) * 0.01, 0, pool(1, 1, 5.0))));
         runs.push((1.0, priority, pool(8, 100, 2.0)));
         let mut world = fleet(8, teams, &runs);
