@@ -22,7 +22,7 @@ Three other things stood in the way:
 
 - A run kept only four requests in the queue, so items that end together would have handed over four engines a round. It is now 32.
 - A run's first engine went before all other requests, so a backlog of small runs kept an urgent pool, or another team's, to one engine.
-  A run that holds nothing can't be part of a deadlock, so it now waits for those.
+  A run that holds nothing can't be part of a deadlock, so it now waits for a higher priority, and for a team with under half as many engines.
 - A lower priority that never takes an engine would fail at its deadline, where it used to finish. The orchestrator now excuses that wait.
 
 ## Options that were thought through and not built
@@ -41,4 +41,31 @@ which two tests pin, so those keep their 30 s. Only pools are spared: their item
 
 ## Figures
 
-The urgent job takes 11.6 s, against 8.3 s alone, and no command starts twice.
+The urgent job takes 11.5 and 11.6 s in two runs, against 8.3 to 8.6 s alone.
+
+`python3 bench peak`, on three sets of arrivals, each given to both builds. The machine had a load of about 140 on 32 cores. The new build
+was a development build and the old an optimised one, which both count against hand-overs, since each starts an engine.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Median time ÷ floor | 2.30, 1.78, 1.78 | 1.64, 1.34, 1.42 | 1.1 |
+| Slowest 1% | 7.3, 5.7, 5.1 | 6.6, 3.5, 5.6 | 2 |
+| The fleet's use, % | 98, 99, 98 | 93, 93, 93 | 92 |
+| With a host lost: median | 1.89, 2.00, 1.81 | 1.55, 1.38, 1.74 | 1.15 |
+| With a host lost: slowest 1% | 6.4, 8.1, 5.3 | 6.5, 5.9, 6.6 | 4 |
+
+At first a run's first engine waited for any poorer team. On one set of arrivals that doubled the slowest 1%, from 5.4 to 10.5. A small
+model of the policies alone, with no noise, then gave this over 100 sets:
+
+| Policy | Median | Slowest 1% | The same in the worst set | Mean |
+|---|---|---|---|---|
+| No giving way | 1.49 | 4.9 | 8.3 | 1.94 |
+| Giving way, with no lengths; a first engine waits for any poorer team | 1.19 | 4.3 | 13.0 | 1.60 |
+| With lengths | 1.18 | 4.3 | 12.5 | 1.54 |
+| With lengths from 64 s | 1.19 | 4.2 | 12.6 | 1.57 |
+| With lengths; a first engine waits for no team | 1.18 | 4.3 | 8.1 | 1.50 |
+| **With lengths; it waits for a team with under half** | 1.18 | 4.2 | 8.1 | 1.50 |
+
+So giving way is nearly all of the gain, and lengths add little on this load. No policy came near a slowest 1% of 2. A minute at 125% leaves
+15 s of the whole fleet's work undone, and equal shares put that on the busiest team, whose runs of 8 engines are the slowest.
+Shares in proportion to a pool's size were worse at the median (1.32 against 1.18, over 16 sets).

@@ -22,3 +22,5 @@ must know that the wait doesn't depend on the earlier item, and commands may wai
 
 **Test.** `open_bug_a_command_that_gives_way_starts_twice_without_a_fault`, in `crates/sim/tests/stories/jammed_pools.rs`, is
 expected to panic. The same program shows it on real processes, with `--lease 2s`.
+
+[Giving way between items](../giving-way-between-items.md) doesn't touch it. That is between runs, and this is between the items of one pool.
