@@ -94,7 +94,10 @@ fn with_gated_bucket(test: impl FnOnce(&Path)) {
 
 /// Runs `carry_on` while a commit stands still at a request, and then lets that commit end.
 fn while_held_at(gate: &Path, request: &str, commit: impl FnOnce() + Send, carry_on: impl FnOnce() + Send) {
-    std::fs::write(gate.join("hold"), request).unwrap();
+    // The relay must never find it empty, which any request would match.
+    std::fs::write(gate.join("next"), request)
+        .and_then(|()| std::fs::rename(gate.join("next"), gate.join("hold")))
+        .unwrap();
     std::thread::scope(|scope| {
         let paused = scope.spawn(commit);
         wait_while(|| !gate.join("held").exists() && !paused.is_finished());
