@@ -50,7 +50,11 @@ fn no_key_is_on_a_command_line_or_in_an_environment() {
     for (pid, role) in [(engines[0], "engine"), (engines[1], "engine"), (guard, "guard")] {
         assert_eq!(processes::command_line(pid)[1..], [role]);
         let inherited = processes::environment(run.pid());
-        assert!(processes::environment(pid).iter().all(|variable| inherited.contains(variable)));
+        for added in processes::environment(pid).into_iter().filter(|variable| !inherited.contains(variable)) {
+            let added = String::from_utf8_lossy(&added);
+            let own_folder = added.strip_prefix("OFFSHOOT_SURVIVOR_FILE=").and_then(|it| it.strip_suffix("/survivor"));
+            assert!(own_folder.is_some_and(|it| std::path::Path::new(it).is_dir()), "{added}");
+        }
     }
     folder.release("go");
     run.succeeds();

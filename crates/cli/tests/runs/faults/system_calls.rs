@@ -93,7 +93,10 @@ impl Trial {
         let is_wrapped = !tracing.is_empty() && !is_late;
         let mut command = if is_wrapped { strace() } else { folder.command(&binary) };
         command.args(is_wrapped.then_some(&binary));
-        command.args(if is_resumed { &["resume", "state"][..] } else { &["run", "main.flow", "--state", "state"] });
+        command.args(match is_resumed {
+            true => &["resume", "state", "--compare-stdin"][..],
+            false => &["run", "main.flow", "--state", "state"],
+        });
         let printed = File::options().append(true).create(true).open(folder.path("printed")).unwrap();
         command.args(["-q", "--deadline", "5s"]).stdin(Stdio::piped()).stdout(printed);
         let mut root = command.stderr(File::create(folder.path("said")).unwrap()).spawn().unwrap();
