@@ -60,10 +60,8 @@ fn engines_share_one_pull_and_a_digest_then_needs_no_registry() {
     assert_eq!(site.registry.downloads(&Layer::busybox()), 1);
     site.registry.server.kill();
     assert_eq!(site.output(VERSION, &format!("image={}/tools@{digest}", site.registry.address)), "one");
-    // A registry that is away would be waited for.
-    let successor = TcpListener::bind(&site.registry.address).unwrap();
-    std::thread::spawn(move || serve(successor, |_| b"HTTP/1.0 404 None\r\n\r\n".into()));
-    site.assert_fails(NOTHING, "", "answered 404");
+    // This waits out the registry. The tag's earlier meaning must not stand in for it.
+    site.assert_fails(NOTHING, "", "Connection refused");
 }
 
 /// `answer` is given a request's head.
