@@ -30,10 +30,18 @@ fn read(path: &Path) -> std::io::Result<String> {
 }
 
 /// Keeps a token that has been read from the commands that this process leads to, as far as the system allows.
-/// The folders that it has `in_use` may not be there yet.
-pub fn hide(file: Option<&Path>, in_use: &[PathBuf]) -> Result {
+/// The folders that it has `in_use` may not be there yet. It has `exposed` ones only if its commands have sandboxes.
+pub fn hide(file: Option<&Path>, in_use: &[PathBuf], exposed: Option<&[PathBuf]>) -> Result {
     offshoot_os::keep_to_itself(&[TOKEN_VARIABLE, HOST_TOKEN_VARIABLE]);
     let Some(path) = file.filter(|path| *path != STANDARD_INPUT && path.is_file()) else { return Ok(()) };
+    // A later cover wouldn't reach a sandbox that is running.
+    if exposed.zip(path.canonicalize().ok()).is_some_and(|(it, place)| offshoot_commands::sandboxes_see(&place, it)) {
+        return Err(Error::invalid(format!(
+            "`{}` is in a folder that sandboxes see, so commands here could read the token that replaces it. Move it out of \
+             that, such as to `/etc/offshoot/keys`",
+            path.display()
+        )));
+    }
     match own_folder(path, in_use) {
         Some(folder) if offshoot_os::cover_folder(&folder).is_ok() => {}
         None if offshoot_os::is_root_on_linux() => {

@@ -17,7 +17,7 @@ mod workplace;
 pub use attempt::FolderLine;
 pub use attempt::make_own_disk;
 pub use attempt::{Surroundings, unpack_folders};
-pub use container::{keeper_main, try_sandbox};
+pub use container::{keeper_main, sandboxes_see, try_sandbox};
 pub use guard::guard_main;
 pub use mask::{ArchiveMask, Mask, MergedMask, SecretForms, masked, masked_name};
 pub use originals::{Extent, Original};

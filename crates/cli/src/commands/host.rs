@@ -25,7 +25,7 @@ pub fn run(mut args: Args) -> Result {
     let token = token.map_or_else(|| token::require(None, "a host"), Ok)?;
     let scratch = args.options.scratch.clone().unwrap_or_else(offshoot_os::disk_temp_dir);
     let in_use = Vec::from_iter(args.options.releases.folder.clone().into_iter().chain([scratch]));
-    token::hide(args.token_file.as_deref(), &in_use)?;
+    token::hide(args.token_file.as_deref(), &in_use, args.options.isolation.exposed().as_deref())?;
     crate::isolation::prepare(&args.options.isolation, &mut args.options.releases, args.options.scratch.as_deref())?;
     args.options.root_keeper = offshoot_service::root_keeper(&args.options).map_err(Error::invalid)?;
     offshoot_orchestrator::host_main(args.options, token).map_err(Error::invalid)

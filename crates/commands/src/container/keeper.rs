@@ -13,6 +13,13 @@ use std::path::{Path, PathBuf};
 /// What a sandbox has in place of an image.
 const PROGRAM_FOLDERS: [&str; 6] = ["/bin", "/lib", "/lib32", "/lib64", "/sbin", "/usr"];
 
+/// Whether a sandbox may be shown this place on the machine, which has no links.
+pub fn sandboxes_see(place: &Path, exposed: &[PathBuf]) -> bool {
+    let is_in = |folder: &Path| folder.canonicalize().is_ok_and(|folder| place.starts_with(folder));
+    let mut shown = PROGRAM_FOLDERS.iter().map(Path::new).chain(exposed.iter().map(PathBuf::as_path));
+    shown.any(is_in) || is_in("/etc".as_ref()) && !is_in("/etc/offshoot".as_ref())
+}
+
 /// Its paths are absolute.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -67,4 +74,11 @@ fn make() -> io::Result<u32> {
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
     let plan = ContainerPlan { layers, scratch, binds, fixed, drivers, devices: devices.collect(), finish };
     if exposed.is_some() { become_sandbox(&plan) } else { become_container(&plan).map(|()| std::process::id()) }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn sandboxes_see_the_machines_programs_and_settings() {
+    let seen = ["/usr/local/keys", "/etc/app/keys", "/etcetera", "/srv/keys"].map(|it| sandboxes_see(it.as_ref(), &[]));
+    assert_eq!(seen, [true, true, false, false]);
 }

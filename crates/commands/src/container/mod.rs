@@ -7,7 +7,7 @@ mod keeper;
 mod own_program;
 
 pub use additions::{Additions, HOPS_MAX, resolve};
-pub use keeper::keeper_main;
+pub use keeper::{keeper_main, sandboxes_see};
 
 use crate::resources::{Resources, on_thread};
 use crate::runner::lock;
