@@ -29,6 +29,8 @@ file system, so threads can't help them. The staging thread took 710 ms, and the
   states. Instead anything unusual first flattens it into the numbered bodies, and the old rules apply. The stored format is the same.
 - **Hard links from flat bodies into a shape** were rejected: removing the first names would move the change times of published files.
 - **Each file keeps its label and its read-back.** Rivals and restored states are told by the labels, so one for the folder isn't as strict.
+- **The shape is listed before its rename.** At first it wasn't, and a tester's `sed -i.bak` over the project got its backups published.
+  A stranger's file or folder, or changed rights, now flatten it. The figures below are from before this check.
 - **A command's kept files are read ahead** by up to six threads. That gained nothing while the sink was the slower.
 
 | Seconds, with the scratch folder in memory | Before | After |

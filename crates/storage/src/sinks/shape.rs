@@ -18,10 +18,11 @@ use crate::syncs::{Syncs, folder_of, map_in_shares};
 use crate::watches::watch_folder;
 use offshoot_filetree::{Folders, check_relative, if_settable, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
-use offshoot_os::{file_mode, path_from_bytes, rename_to_free_name, set_file_mode, set_modified};
+use offshoot_os::{file_mode, group_without_acl, path_from_bytes, rename_to_free_name, set_file_mode, set_modified};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const SHAPE: &str = "shape";
 const OWNER_READ: u32 = 0o400;
@@ -88,6 +89,8 @@ pub fn remove(staging: &Path) -> io::Result<()> {
 /// Claims and checks a whole tree, and gives it its modes and times. False if it must go file by file after all.
 pub fn prepare(root: &Root, layout: &Layout, manifest: &Staged, end: u64, syncs: &mut Syncs) -> Result<bool> {
     let Some(trial) = trial(root, layout) else { return Ok(false) };
+    let Some(files) = count_files(&layout.staging.join(SHAPE), trial) else { return Ok(false) };
+    let own_files = AtomicU64::new(0);
     let mut folders = Folders::new(layout.staging.join(SHAPE), |given, now, _| saved_folder_mode(given, now, false));
     let mut last_folder = LastFolder::default();
     let mut claim = |records: &[(u64, Record)]| {
@@ -100,13 +103,14 @@ pub fn prepare(root: &Root, layout: &Layout, manifest: &Staged, end: u64, syncs:
         Result::<_>::Ok(true)
     };
     let is_ready = in_groups(manifest, end, |records| {
-        let finish = || map_in_shares(records, |(index, record)| finish_file(layout, trial, *index, record));
+        let finish =
+            || map_in_shares(records, |(index, record)| finish_file(layout, trial, *index, record, &own_files));
         let (is_claimed, finished) = crate::syncs::both(|| claim(records), finish);
         Ok(is_claimed?
             && finished?.into_iter().all(|is_right| is_right)
             && records.iter().all(|(_, record)| folders.enter(&record.header, |_| {}).is_ok()))
     })?;
-    if !is_ready || folders.finish().is_err() {
+    if !is_ready || own_files.into_inner() != files || folders.finish().is_err() {
         return Ok(false);
     }
     root.make_folder(folder_of(&layout.dir))?;
@@ -116,17 +120,32 @@ pub fn prepare(root: &Root, layout: &Layout, manifest: &Staged, end: u64, syncs:
     Ok(true)
 }
 
-/// Moves it into the shape, if it was staged by itself. False unless it is there as its record says.
-fn finish_file(layout: &Layout, trial: Trial, index: u64, Record { header, body }: &Record) -> Result<bool> {
+/// `None` if another program has added an empty folder to a shape that isn't prepared yet, or changed a folder's rights.
+fn count_files(folder: &Path, trial: Trial) -> Option<u64> {
+    if file_mode(&folder.metadata().ok()?) & !SETGID != trial.allowed || group_without_acl(folder) != trial.group {
+        return None;
+    }
+    let count = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry.ok()?;
+        if entry.file_type().ok()?.is_dir() { count_files(&entry.path(), trial) } else { Some(1) }
+    };
+    folder.read_dir().ok()?.map(count).sum::<Option<u64>>().filter(|files| *files > 0)
+}
+
+/// Moves it into the shape if it was staged by itself, and else counts it in `in_shape`. False unless it is there as its
+/// record says.
+fn finish_file(layout: &Layout, trial: Trial, index: u64, record: &Record, in_shape: &AtomicU64) -> Result<bool> {
+    let Record { header, body } = record;
     if header.kind == FileKind::Folder {
         return Ok(true);
     }
     let (place, output) = (place(&layout.staging, header), || layout.place(&header.path));
     let move_in = || make_folders_for(&place).and_then(|()| rename_to_free_name(&layout.body(index), &place));
-    let Ok(metadata) = place.symlink_metadata().or_else(|_| move_in().and_then(|()| place.symlink_metadata())) else {
+    let metadata = place.symlink_metadata().inspect(|_| _ = in_shape.fetch_add(1, Relaxed));
+    let Ok(metadata) = metadata.or_else(|_| move_in().and_then(|()| place.symlink_metadata())) else {
         return Ok(false);
     };
-    if !metadata.is_file() || !is_content(&place, &metadata, *body)? {
+    if !metadata.is_file() || group_without_acl(&place) != trial.group || !is_content(&place, &metadata, *body)? {
         return Ok(false);
     }
     let mode = mode_of(header).of_new(trial.allowed);

@@ -224,3 +224,37 @@ fn a_file_that_is_edited_in_a_batch_or_a_shape_is_not_acknowledged() {
     assert_fails(engine.commit(&whole), "has been changed or removed");
     assert!(files_below(base.path()).iter().all(|path| !path.starts_with(base.path().join("out"))));
 }
+
+#[test]
+fn what_another_program_does_in_a_shape_is_not_published() {
+    let (tree, flat) = (plain_tree(0).concat(), tempdir().unwrap());
+    fs::create_dir(flat.path().join("out")).unwrap();
+    Engine::create(flat.path()).save("write_files", 1, "out", &tree).unwrap();
+    let deeds: [fn(&Path) -> std::io::Result<()>; 3] = [
+        |file| fs::write(file.with_extension("bak"), "foreign"),
+        |file| fs::create_dir(file.with_file_name("cache")),
+        |file| offshoot_os::set_file_mode(file.parent().unwrap(), 0o700),
+    ];
+    for (number, deed) in deeds.iter().enumerate() {
+        let base = tempdir().unwrap();
+        let engine = Engine::create(base.path());
+        let whole = engine.stage("write_files", 1, "out", &tree).unwrap();
+        deed(staged_files(base.path()).iter().find(|path| path.ends_with("702")).unwrap()).unwrap();
+        engine.commit(&whole).unwrap();
+        assert!(outline(base.path()) == outline(flat.path()), "{number}");
+    }
+}
+
+#[test]
+fn an_untouched_shape_becomes_the_folder_itself() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let whole = engine.stage("write_files", 1, "out", &plain_tree(0).concat()).unwrap();
+    let files = staged_files(base.path());
+    // Not every system has shapes.
+    let Some(shape) = files.iter().flat_map(|file| file.ancestors()).find(|it| it.ends_with("shape")) else { return };
+    let shape = fs::File::open(shape).unwrap();
+    engine.commit(&whole).unwrap();
+    shape.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(base.path().join("out").metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+}

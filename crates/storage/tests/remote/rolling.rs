@@ -174,6 +174,7 @@ fn a_root_that_stands_still_at_a_local_file_neither_holds_its_successor_up_nor_p
             let paused = scope.spawn(|| old.commit(&staged));
             let is_staged = || staged_files(base.path()).iter().any(|path| path.ends_with("1"));
             wait_while(|| !is_staged() && !paused.is_finished());
+            assert!(!paused.is_finished(), "it never stood still");
             // Then the successor has no need of that name.
             std::fs::remove_file(out.join("first")).unwrap();
             let successor = scope.spawn(|| Engine::resume_at(state).map(drop));
