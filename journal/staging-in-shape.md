@@ -48,6 +48,7 @@ That sitting had eight threads for a batch. With four, and that scratch folder, 
 - The way in takes 0.5 s. Each file is written to the host's store, and then copied.
 - `read_files | write_files` gains little: 1.63 s against 1.87. With eight threads it took a fifth more processor time. It is acknowledged as it goes, so it is renamed file by file.
 - A tree with a link, a sparse file or a read-only folder is flattened. One rename would show its later files before those.
+- A setgid folder gets no shape. Its folders are narrowed by `chmod`, which cleared that bit for a user outside the group.
 - With the scratch folder on a disk that is mounted with `discard`, the run took 6 s before and after, when trees were removed by one thread. Most of that seems to be the removal of the
   command's copies: the store's sync beside the command gives them blocks, and each removal then waits for the disk. Syncing before
   the copy would avoid that, but would hold every first command up for the whole disk's writes.

@@ -55,9 +55,11 @@ pub fn trial(root: &Root, Layout { dir, staging, .. }: &Layout) -> Option<Trial>
     let inside = dir.join(SHAPE);
     let nearest = nearest_folder(&inside).ok()?;
     let [there, here] = [nearest, staging].map(|folder| {
-        Some((root.route.lock().try_out(root, staging, folder).ok()?, file_mode(&folder.metadata().ok()?) & SETGID))
+        // A shape's folders get their modes late, which clears this bit unless the user is in their group.
+        let is_plain = file_mode(&folder.metadata().ok()?) & SETGID == 0;
+        root.route.lock().try_out(root, staging, folder).ok().filter(|_| is_plain)
     });
-    there.filter(|(trial, _)| there == here && trial.group.is_some() && watch_folder(staging)).map(|(trial, _)| trial)
+    there.filter(|trial| there == here && trial.group.is_some() && watch_folder(staging))
 }
 
 /// Gives each file of the shape its number back, and removes the rest. The manifest must be locked, and may be torn.
@@ -122,7 +124,7 @@ pub fn prepare(root: &Root, layout: &Layout, manifest: &Staged, end: u64, syncs:
 
 /// `None` if another program has added an empty folder to a shape that isn't prepared yet, or changed a folder's rights.
 fn count_files(folder: &Path, trial: Trial) -> Option<u64> {
-    if file_mode(&folder.metadata().ok()?) & !SETGID != trial.allowed || group_without_acl(folder) != trial.group {
+    if file_mode(&folder.metadata().ok()?) != trial.allowed || group_without_acl(folder) != trial.group {
         return None;
     }
     let count = |entry: io::Result<fs::DirEntry>| {

@@ -258,3 +258,13 @@ fn an_untouched_shape_becomes_the_folder_itself() {
     shape.set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(base.path().join("out").metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
 }
+
+/// A user outside the folder's group would lose the bit on the folders of a shape.
+#[test]
+fn a_tree_in_a_setgid_folder_has_no_shape() {
+    let base = tempdir().unwrap();
+    offshoot_os::set_file_mode(base.path(), 0o2700).unwrap();
+    let engine = Engine::create(base.path());
+    engine.stage("write_files", 1, "out", &plain_tree(0).concat()).unwrap();
+    assert!(!staged_files(base.path()).is_empty() && !is_in_shape(base.path()));
+}
