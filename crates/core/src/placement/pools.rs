@@ -174,13 +174,16 @@ impl Pool {
         self.free_members(item).next()
     }
 
-    /// Those that have a free slot, the least busy first. Equals take turns. An item that has failed waits for another
-    /// engine, if there is one.
+    /// An item that has failed waits for another engine, if there is one.
+    fn avoided_by<'a>(&self, item: &'a HandOff) -> &'a [EngineId] {
+        let has_other = || self.members_for(&item.pool_needs).any(|(engine, _)| !item.failed_on.contains(engine));
+        if !item.failed_on.is_empty() && has_other() { &item.failed_on } else { &[] }
+    }
+
+    /// Those that have a free slot, the least busy first. Equals take turns.
     pub(super) fn free_members(&self, item: &HandOff) -> impl Iterator<Item = EngineId> {
-        let is_new = |engine: &EngineId| !item.failed_on.contains(engine);
-        let is_picky =
-            !item.failed_on.is_empty() && self.members_for(&item.pool_needs).any(|(engine, _)| is_new(engine));
-        let free = self.members.free().filter(move |(engine, _)| !is_picky || is_new(engine));
+        let avoided = self.avoided_by(item);
+        let free = self.members.free().filter(move |(engine, _)| !avoided.contains(engine));
         free.filter(|(_, member)| self.fits(member, &item.pool_needs) && member.suits(item)).map(|(engine, _)| engine)
     }
 
@@ -635,17 +638,20 @@ impl Placement {
     }
 
     /// Later items may hold every slot and be unable to finish, their output having no more room to wait its turn.
-    /// Then the latest gives its slot to an earlier item that needs one.
+    /// Then the latest gives its slot to an earlier item that needs one, and would take that one.
     pub(super) fn preempt_pools(&mut self) {
         for id in self.pools.keys().collect::<Vec<_>>() {
             let pool = &self.pools[id];
             let order = |hand_off: HandOffId| self.order_in(pool, hand_off).clone();
-            let Some(urgent) = self.first_waiting(pool).filter(|_| self.stands_still(pool)).map(order) else {
+            let Some(urgent) = self.first_waiting(pool).filter(|_| self.stands_still(pool)) else { continue };
+            let mut running = BTreeSet::from_iter(pool.running().map(|hand_off| (order(hand_off), hand_off)));
+            if running.first().is_some_and(|(earliest, _)| earliest <= self.order_in(pool, urgent)) {
                 continue;
-            };
-            let running = BTreeSet::from_iter(pool.running().map(|hand_off| (order(hand_off), hand_off)));
-            if running.iter().any(|(order, _)| *order <= urgent) {
-                continue;
+            }
+            // If it lacks only width, any item's will do.
+            let avoided = pool.avoided_by(&self.hand_offs[urgent]);
+            if !avoided.is_empty() && pool.free_member(&self.hand_offs[urgent]).is_none() {
+                running.retain(|&(_, it)| self.delegate_of(it).is_some_and(|engine| !avoided.contains(&engine)));
             }
             // If none may start again, they are taken to have freed a slot, since they do nothing with it.
             let stays = |(_, it): &(_, HandOffId)| !self.hand_offs[*it].is_queued && !self.may_restart(*it);

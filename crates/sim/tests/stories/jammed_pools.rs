@@ -1,7 +1,7 @@
 //! A pool's slots are held by items that can't go on before another has had one.
 
 use crate::story;
-use offshoot_sim::Hazard;
+use offshoot_sim::{Hazard, Story};
 
 #[test]
 fn a_linked_item_that_is_revived_gets_a_slot_although_the_holder_may_not_run_again() {
@@ -21,6 +21,45 @@ fn a_linked_item_that_is_revived_gets_a_slot_although_the_holder_may_not_run_aga
         "#,
     )
     .weathers(&[Hazard::SmallSpool], 24);
+}
+
+/// Outputs that wait for their turn soon have no more room.
+fn cramped(program: &str) -> Story {
+    story(program).with(|it| (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (256, Some(1000)))
+}
+
+#[test]
+fn a_retried_item_is_given_a_slot_on_an_engine_where_it_has_not_failed() {
+    cramped(
+        r#"
+        range(3) | each(n => {
+            let first = (2 - n) / 2
+            let argv = ["part{n}", "prelude={5 + n * 4000}", "works_ms={first * 500}", "failures={first}"]
+            exec(argv, repeatable: true, retries: 1) on pool(size: 2, slots: 1)
+        }, width: 3) | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        let hosts = run.hosts("each[0]/exec");
+        assert!(matches!(hosts[..], [first, second] if first != second), "{hosts:?}");
+    });
+}
+
+#[test]
+fn a_retried_item_returns_to_its_engine_if_the_others_are_held_by_items_that_may_not_run_again() {
+    cramped(
+        r#"
+        let shared = pool(size: 2, slots: 1)
+        let flaky = exec(["flaky", "prelude=5", "works_ms=500", "failures=1"], repeatable: true, retries: 1) on shared
+        let holder = exec(["holder", "prelude=4000", "differs_from=0", "once=1"], live: true) on shared
+        concat(flaky, holder) | write("data")
+        "#,
+    )
+    .tell(|run| {
+        run.finish();
+        assert_eq!((run.starts("flaky"), run.starts("holder")), (2, 1));
+    });
 }
 
 #[test]
