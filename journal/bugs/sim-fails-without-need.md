@@ -67,6 +67,6 @@ of these was built.
 | 720072183 | With one place, 524 bytes must wait in a spool of 493. `over_limit` looks right, but the checker wants to see the spool overfull. |
 | 970024359 | Linked items are remade without end, with a spool of 64 bytes and 31% of writes refused. It should end as `over_limit`. |
 | 971087956 | Circles with a spool of 89 bytes, also once pages are no longer lost. Not traced further. |
-| 971076914 | [tiny-spool-hangs-after-rewind](tiny-spool-hangs-after-rewind.md) |
+| 971076914 | [tiny-spool-hangs-after-rewind](tiny-spool-hangs-after-rewind.md), fixed |
 | 970051993 | A retry moves to another engine of its pool, where a running command gives way to it and so runs twice. |
 | 970099842 | A retry takes back the output of an `each` with no items, and so restarts the command that reads it. |

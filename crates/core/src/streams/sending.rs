@@ -237,7 +237,11 @@ impl Streams {
         batch.fresh = pos != from && self.take_news(id, from);
         batch.is_download = self.is_download(stream);
         batch.limited = pos.offset >= credit.limit;
-        let unconfirmed_max = (window.min(stream_window) / 4).min(self.limits.chunk_bytes_max - 1);
+        // The next stretch may take the spool only once all before it is confirmed.
+        let unconfirmed_max = match pos.offset >= self.streams[stream].withheld_from() {
+            true => 0,
+            false => (window.min(stream_window) / 4).min(self.limits.chunk_bytes_max - 1),
+        };
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > unconfirmed_max;
         if batch.after.is_some() {

@@ -222,6 +222,31 @@ fn remade_output_that_outgrows_the_spool_is_passed_on_only_in_stretches_that_agr
 }
 
 #[test]
+fn remade_output_goes_on_when_a_stretch_ends_with_a_short_batch_to_another_engine() {
+    story(
+        r#"
+        let pieces = exec(["source", "prelude=5000"], repeatable: true) | chunks(37) | each(f => f.data)
+        let build = pieces | exec(["build"], repeatable: true)
+        let gate = exec(["gate"], after: [exec(["test"], after: [build])])
+        if gate.status >= 0 { build | xor(1) on engine() | write("out") }
+        "#,
+    )
+    .with(|it| (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (64, Some(400)))
+    .tell(|run| {
+        run.keep_running("gate");
+        run.until(|run| run.starts("gate") == 1);
+        run.wait_ms(20_000);
+
+        run.kill(run.root());
+        run.let_exit("gate");
+        run.finish();
+
+        assert!(run.starts("build") > 1);
+        assert_eq!(run.acknowledged("out"), 5000);
+    });
+}
+
+#[test]
 fn an_item_that_was_joined_long_ago_is_compared_when_it_runs_again() {
     let places = [("", ""), ("on pool(size: 1)", ""), ("", "on engine()")];
     for ((inner, outer), bytes) in places.into_iter().flat_map(|it| [(it, 3), (it, 3000)]) {
