@@ -24,7 +24,7 @@ class DirectClient(LocalClient):
         site, history = self.site, self.history
         events = f"--events={self.record}/events.{len(history.roots)}"
         if self._has_state():
-            process = self.spawn(["resume", history.state, events])
+            process = self.spawn(["resume", history.state, events, "--compare-stdin"])
         else:
             shutil.rmtree(STATE, ignore_errors=True)
             if STATE_IN_BUCKET in history.traits:
