@@ -1,0 +1,20 @@
+# start-order-passes-spool
+
+Status: open
+Part: 3
+Summary: With a small `--spool`, an `each` with `after` that fits in input order can end as `over_limit` in a later run, which starts its longest chains first. Raise `--spool`, or use `--no-cache`.
+
+- **Found by** a model, in [a promise check](../promise-check-0c6d75c1.md). The manual says that a wrong length costs only time.
+- **How it showed.** 160 items on a pool of 6, each with up to two random earlier dependencies and a file and an output of up to 300 KB. A few took a second, and a quarter were retried once.
+  A command on another engine read the joined output. These runs had no faults, and `--memory 64MiB`:
+
+  | Lengths | `--spool` | Result |
+  |---|---|---|
+  | `--no-cache` | 3, 4 and 5 MiB once each, and 6 MiB three times | All succeeded |
+  | Those that a first run and a failed second had left | 6 MiB, three times | `all[87]: one reader of this connection fell behind another by more than the spool holds` |
+  | The same | 8 and 12 MiB | Succeeded |
+  | Learnt afresh | 6 MiB, twice | Succeeded |
+
+- **Likely cause.** By reading: `take_next` goes back to input order once the spool is half full. The items that ran early still hold that half, until the join or their
+  last dependant reaches them, so the rest have less than a first run had.
+- **Test.** None. Two simpler programs didn't show it reliably.
