@@ -3,7 +3,9 @@
 import math
 import re
 from collections.abc import Iterator
+from itertools import pairwise
 
+from check_endings import ENDING_SLACK_SECONDS
 from check_engines import restarted
 from kinds import BYSTANDERS, GENTLE, MOVES, STORE_ABSENCES
 from record import STATE_IN_BUCKET, History, Json
@@ -20,17 +22,21 @@ def no_false_death(history: History) -> Iterator[str]:
     kinds = {fault.kind for fault in history.faults}
     if not kinds <= GENTLE | MOVES | BYSTANDERS or "poison" in history.traits:
         return
-    # A root must stop its engines once the last answer of its state's store is a lease old.
-    longest = max((fault.until - fault.time for fault in history.faults_of(STORE_ABSENCES)), default=0)
-    if STATE_IN_BUCKET in history.traits and longest > history.settings.lease:
-        return
     may_restart = {"work[1]"} if "keep_going" in history.traits else set()
     # `retries_are_exact` counts these.
     may_restart |= history.rules.failures.keys()
+    outages = _outages(history)
+    starts = [trace for trace in history.traces if trace.what == "start"]
+    for name in restarted(history):
+        times = sorted(start.time for start in starts if start.name == name)
+        if all(any(one <= end and begin <= other for begin, end in outages) for one, other in pairwise(times)):
+            may_restart.add(name)
     for root in history.roots:
         given_back: set[int] = set()
         for place, event in enumerate(root.events):
             if event.get("event") != "engine_lost" or event["engine"] in given_back:
+                continue
+            if any(begin <= event["time"] <= end for begin, end in outages):
                 continue
             before = _Engines(root.events[:place])
             if objection := _objection(history, before, event):
@@ -46,6 +52,15 @@ def no_false_death(history: History) -> Iterator[str]:
     if not kinds & MOVES and "flaky" not in history.traits:
         for name in sorted(set(restarted(history)) - may_restart):
             yield f"{name} restarted under only {sorted(kinds)}"
+
+
+def _outages(history: History) -> list[tuple[float, float]]:
+    """When a root may have had to stop its engines, since the last answer of its state's store was a lease old."""
+    return [
+        (fault.time, fault.until + ENDING_SLACK_SECONDS)
+        for fault in history.faults_of(STORE_ABSENCES)
+        if STATE_IN_BUCKET in history.traits and fault.until - fault.time > history.settings.lease
+    ]
 
 
 def _raced_once(history: History) -> Iterator[str]:
