@@ -456,7 +456,9 @@ fn an_attempt_that_a_woken_root_logs_just_before_the_fence_keeps_its_number_to_i
         eventually("the next root's line", || (log().lines().count() > 1).then_some(()));
         first.write("end", "");
         heir.expect(&id, "succeeded");
-        let attempt = |line| serde_json::from_str::<Value>(line).unwrap()["attempt"].as_u64();
-        assert!(log().lines().map(attempt).is_sorted_by(|earlier, later| earlier < later), "{}", log());
+        let attempt = |line| serde_json::from_str::<Value>(line).unwrap()["attempt"].as_u64().unwrap();
+        // The old root wakes near the end of its lease, and may lose an attempt to that.
+        let attempts = Vec::from_iter(log().lines().map(attempt));
+        assert!(matches!(attempts[..], [1, 2] | [2, 3] | [1, 2, 3]), "{}", log());
     });
 }
