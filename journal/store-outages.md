@@ -14,6 +14,9 @@ The waiting root keeps its control endpoint, its signals and its `--timeout`. It
 environment from before the secrets were taken out, and what is left of the timeout. It refuses to replace any later root, since
 somebody's own `resume` is likeliest just as the store returns.
 
+It also gets the exact count of a `stdout` pipe. At first it didn't, and `run … | cat` asked for `--stdout-offset` after six outages of six that
+began while it printed: the journal's last count had not reached the store.
+
 A refusal that isn't passing, such as expired keys, ends the wait. With a lease of over 30 s a request gives up first, so a failure
 beside a silent store counts as the same loss. Neither has a test.
 
@@ -21,5 +24,4 @@ beside a silent store counts as the same loss. Neither has a test.
 
 - **A `once` command that was running** is lost as with any root, unless it lay dormant on a host.
 - **What can be read only once:** `stdin()`, and a secret, token or `--events` that is a pipe. The rest of a pipe would pass for its start.
-- **A `stdout` pipe whose count is in doubt** asks for `--stdout-offset`, as after any loss of a root.
 - **Windows** can't replace a process's program.

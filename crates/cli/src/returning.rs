@@ -58,6 +58,8 @@ impl WayBack {
         let error = std::env::current_exe().map(|program| {
             let mut resume = Command::new(offshoot_os::follow_program(program));
             resume.arg("resume").arg(state).arg(format!("--returns-after={incarnation}"));
+            // The journal's last word on the pipe may not have reached the store.
+            resume.args(offshoot_storage::hand_pipe_over().map(|offset| format!("--stdout-offset={offset}")));
             resume.args(left.map(|left| format!("--milliseconds-left={left}"))).env_clear().envs(self.environment);
             offshoot_os::become_program(&mut resume)
         });

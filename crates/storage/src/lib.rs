@@ -51,7 +51,9 @@ pub use remote::reach::object as object_in_reach;
 pub use remote::series;
 pub use remote::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use sinks::stored::StoredStream;
-pub use sinks::{OWN_STDOUT_VARIABLE, PipeReader, mend_own_stdout, own_stdout_start, restart_own_stdout};
+pub use sinks::{
+    OWN_STDOUT_VARIABLE, PipeReader, hand_pipe_over, mend_own_stdout, own_stdout_start, restart_own_stdout,
+};
 pub use status::{
     OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
     stdout_offset, written_paths,

@@ -1,11 +1,12 @@
 //! A run whose state is in a real S3 server gets a second root while the first still lives.
 
 use crate::object_storage::{seaweed, settings};
+use crate::relay::relay;
 use crate::support::{CLEANING, Process, Service, assert_contains, eventually};
 use std::fs::{self, File};
 use std::io;
 use std::net::{TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, RwLock};
 use std::thread;
 
@@ -139,6 +140,28 @@ fn a_root_that_cannot_reach_its_state_stops_but_one_that_was_only_paused_carries
     });
 }
 
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_cannot_carry_on_after_an_outage_exits_by_itself() {
+    seaweed::with_bucket(|| {
+        let (mut place, state) = (Service::stopped(), "s3://test/no-way-back");
+        let is_cut = reach_store_through_relay(&mut place);
+        place.write("p.flow", &CLEANING.replacen("sh(", "stdin() | sh(", 1));
+        place.write("a.hold", "");
+        let mut root = root(&place, &["run", "p.flow", &place.gate("a"), "out=out", "--lease=3s", "--state", state]);
+        place.await_starts("a", 1);
+        *is_cut.write().unwrap() = true;
+        assert_eq!(exit_code(&mut root), Some(1));
+        assert_contains(place.read("said"), "couldn't be reached for a whole --lease");
+        let ticks = place.read("a.ticks");
+        *is_cut.write().unwrap() = false;
+        assert_contains(place.command(&["status", state], 0).0, "interrupted");
+        assert_eq!((place.read("a.ticks"), &*place.read("a.cleaned")), (ticks, ""));
+        place.release("a");
+        place.command(&["resume", state, "--empty-stdin"], 0);
+    });
+}
+
 fn await_stop(place: &Service) {
     eventually("the root to stop", || place.read("said").contains("so the run has stopped").then_some(()));
 }
@@ -162,6 +185,41 @@ fn a_plain_run_carries_on_with_its_secret_when_its_store_is_back() {
         assert_eq!(exit_code(&mut root), Some(0), "{}", place.read("said"));
         assert_eq!([place.read("out"), place.read("a.cleaned")], ["early\nlate\n", "succeeded\n"]);
         assert_eq!(place.read("events").matches("run_finished").count(), 1);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_plain_run_carries_on_printing_to_a_pipe_when_its_store_is_back() {
+    const PROGRAM: &str = r#"treatment main(gate: String) {
+        range(2) | each(i => sh('''
+            while [ $I = 1 ] && [ -e "$GATE.hold" ]; do sleep 0.05; done
+            seq 500000
+        ''', env: { GATE: gate, I: "{i}" })) | stdout()
+    }"#;
+    seaweed::with_bucket(|| {
+        let mut place = Service::stopped();
+        // What is sent meanwhile is lost, and with it the last count.
+        let is_cut = Arc::new(RwLock::new(false));
+        let (name, url) = settings().into_iter().find(|(name, _)| name.contains("ENDPOINT")).unwrap();
+        let shared = is_cut.clone();
+        place.environment.push((name, relay(&url, move |_, _| !*shared.read().unwrap())));
+        place.write("p.flow", PROGRAM);
+        place.write("a.hold", "");
+        let mut run = place.offshoot(&["run", "p.flow", &place.gate("a"), "--lease=3s", "--state=s3://test/piped"]);
+        let mut root =
+            Process(run.stdout(Stdio::piped()).stderr(File::create(place.path("said")).unwrap()).spawn().unwrap());
+        let (mut pipe, mut printed) = (io::BufReader::new(root.0.stdout.take().unwrap()), String::new());
+        io::BufRead::read_line(&mut pipe, &mut printed).unwrap();
+        *is_cut.write().unwrap() = true;
+        // More than a pipe holds is left to print, so the count moves on while the store is away.
+        let rest = thread::spawn(move || io::read_to_string(pipe).unwrap());
+        await_stop(&place);
+        place.release("a");
+        *is_cut.write().unwrap() = false;
+        assert_eq!(exit_code(&mut root), Some(0), "{}", place.read("said"));
+        let numbers = String::from_iter((1..=500_000).map(|number| format!("{number}\n")));
+        assert!(printed + &rest.join().unwrap() == numbers.repeat(2), "other bytes were printed");
     });
 }
 

@@ -32,7 +32,7 @@ pub use batch::BatchTurn;
 pub use closed::ClosedFolders;
 use offshoot_graph::Piece;
 pub use own_stdout::{OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout};
-pub use piped::{PipeReader, Piping, check_offset as check_stdout_offset};
+pub use piped::{PipeReader, Piping, check_offset as check_stdout_offset, hand_pipe_over};
 pub use placing::{Route, check_replaceable, nearest_folder, was_seen};
 pub use printed_file::PrintedFile;
 pub use printer::{Printer, printed_part};

@@ -11,7 +11,7 @@ use crate::folder::{DATA, open_private};
 use crate::journal::{Entry, Journal, Summary};
 use crate::root::Root;
 use crate::seal::Sealer;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use std::fs::{File, Metadata};
 use std::io;
@@ -20,6 +20,14 @@ use std::time::{Duration, SystemTime};
 
 /// The count is made durable once nothing has been printed for this long.
 pub const REST_AFTER: Duration = Duration::from_millis(200);
+
+/// The offset that this process's last write to its pipe reached. It is locked during a write.
+static REACHED: Mutex<Option<u64>> = Mutex::new(None);
+
+/// For a process that is about to become another root: gives its exact count, if it has printed, and blocks all later writes.
+pub fn hand_pipe_over() -> Option<u64> {
+    *MutexGuard::leak(REACHED.lock())
+}
 
 /// How far the journal's count of printed bytes can be trusted. The order of variants is part of the journal's format.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,8 +121,13 @@ impl Pipe {
             journal.sync()?;
         }
         journal.append(&Entry::Piped(offset, Piping::Writing))?;
-        let written = offshoot_os::write_what_fits(block);
-        journal.append(&Entry::Piped(offset + *written.as_ref().unwrap_or(&0) as u64, marks.pause()))?;
+        let (written, end) = {
+            let mut reached = REACHED.lock();
+            let written = offshoot_os::write_what_fits(block);
+            let end = *reached.insert(offset + *written.as_ref().unwrap_or(&0) as u64);
+            (written, end)
+        };
+        journal.append(&Entry::Piped(end, marks.pause()))?;
         Ok(written)
     }
 
