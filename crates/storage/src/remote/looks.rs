@@ -4,7 +4,7 @@
 //! meanwhile, so only a few have the window that a fast download needs. The limits are shares of the engine's memory.
 
 use super::web::ANSWER_BYTES_MAX;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use reqwest::{Response, Url};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,6 +14,27 @@ pub const NARROW_WINDOW_BYTES: usize = 64 << 10;
 
 static KEPT: Mutex<VecDeque<(Url, Look)>> = Mutex::new(VecDeque::new());
 static WIDE_WINDOWS: AtomicUsize = AtomicUsize::new(0);
+static TURNS: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
+
+/// The right to have a request under way. Without it, a slow server would gather a connection from every item.
+pub struct Turn(());
+
+impl Turn {
+    pub fn wait_within(bytes_max: usize) -> Self {
+        let mut turns = TURNS.lock();
+        TURN_ENDED.wait_while(&mut turns, |turns| *turns > bytes_max / (4 * NARROW_WINDOW_BYTES));
+        *turns += 1;
+        Self(())
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS.lock() -= 1;
+        TURN_ENDED.notify_one();
+    }
+}
 
 pub struct Look {
     pub answer: Response,
@@ -44,6 +65,7 @@ pub fn keep(url: Url, look: Look, bytes_max: usize) {
     kept.drain(..excess);
 }
 
+/// Call it only in a step that has its memory.
 pub fn take(url: &Url) -> Option<Look> {
     let mut kept = KEPT.lock();
     let at = kept.iter().position(|(looked_at, _)| looked_at == url)?;

@@ -7,7 +7,7 @@
 //! Only a strong ETag from the URL itself vouches for the bytes. Without one, they are given in *stretches*: the first
 //! step to reach an offset tells the root the length and hash of what it has from there, and the others compare theirs.
 
-use super::looks::{self, Look, NARROW_WINDOW_BYTES, WideWindow};
+use super::looks::{self, Look, NARROW_WINDOW_BYTES, Turn, WideWindow};
 use super::registrar::{Question, ask};
 use super::wait;
 use crate::encoding::{decode_state, encode, key_of};
@@ -119,7 +119,7 @@ fn download(store: &Arc<Store>, url: Url, name: String, known_as: String, start:
     wait(ask(store.clone(), Question::Downloads { name: name.clone(), is_whole: name == known_as }))?;
     let state: State = decode_state(start.state)?.unwrap_or_default();
     let mut download = Download {
-        looked: looks::take(&url),
+        is_first_request: true,
         store: store.clone(),
         url,
         name,
@@ -163,6 +163,7 @@ pub(super) async fn check_unchanged(root: &Root, url: &str) -> Result<bool> {
 
 /// Whether the server says that there is nothing there. A refusal or an outage fails the run, before any `ok` is true.
 pub fn is_absent(url: &str, name: &str, start: &Start) -> Result<bool> {
+    let _turn = Turn::wait_within(start.value_bytes_max);
     let window = WideWindow::within(start.value_bytes_max);
     let answer = wait(look(url, name, window.is_none()))?;
     match answer.status() {
@@ -212,8 +213,8 @@ struct Download {
     source: Option<Url>,
     /// If so, the next try asks the URL itself where to go.
     has_source_failed: bool,
-    /// What a `try` was answered, which serves as its first answer.
-    looked: Option<Look>,
+    /// If so, what a `try` was answered serves as its answer.
+    is_first_request: bool,
     answer: Option<Response>,
     /// What has come from the server, and whether that is all.
     received: Prefix,
@@ -278,7 +279,8 @@ impl Download {
         if let Some((from, etag)) = &range {
             request = request.header(RANGE, format!("bytes={from}-")).header(IF_MATCH, etag);
         }
-        let mut answer = match self.looked.take().map(|look| look.answer) {
+        let looked = std::mem::take(&mut self.is_first_request).then(|| looks::take(&self.url)).flatten();
+        let mut answer = match looked.map(|look| look.answer) {
             Some(answer) => answer,
             None => request.send().await?,
         };

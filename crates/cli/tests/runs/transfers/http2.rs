@@ -72,6 +72,33 @@ subprocess.check_call(sys.argv[1:]); print('', resource.getrusage(resource.RUSAG
 }
 
 #[test]
+fn a_slow_server_gathers_few_connections_from_a_wide_try() {
+    use std::io::{BufRead, BufReader, Write};
+    let (folder, listener) = (Folder::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (accepted, sockets) = std::sync::mpsc::channel();
+    std::thread::spawn(move || listener.incoming().flatten().try_for_each(|socket| accepted.send(socket)));
+    let body = format!(
+        r#"range(40) | each(n => try {{ read("{url}/{{n}}") | count() }}.ok, width: 40) | count() | to_json()"#
+    );
+    let run = folder.start_body(&format!(r#"{body} | write("out")"#), "--memory 64MiB");
+    let mut asked = 0;
+    while asked < 40 {
+        // It answers only when no more requests come.
+        let mut waiting = vec![sockets.recv_timeout(std::time::Duration::from_secs(120)).unwrap()];
+        waiting.extend(std::iter::from_fn(|| sockets.recv_timeout(std::time::Duration::from_millis(500)).ok()));
+        assert!(waiting.len() <= 17, "{} requests were under way", waiting.len());
+        asked += waiting.len();
+        for mut socket in waiting {
+            BufReader::new(&socket).lines().map_while(Result::ok).take_while(|it| !it.is_empty()).for_each(drop);
+            socket.write_all(b"HTTP/1.1 404 X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
+        }
+    }
+    run.succeeds();
+    assert_eq!(folder.text("out").trim(), "40");
+}
+
+#[test]
 fn a_download_in_a_try_may_be_sent_as_much_at_once_as_any_other() {
     let windows = [r#"read("URL") | count()"#, r#"unwrap((try { read("URL") | count() }).value)"#].map(|count| {
         let folder = Folder::new();
