@@ -23,6 +23,8 @@ const BUSY_PIPE_BYTES: usize = 1 << 20;
 const GROWN_PIPE_BYTES: usize = 1 << 20;
 /// Linux allows a user 64 MiB of pipes by default, and gives tiny ones beyond that.
 const GROWN_PIPES_MAX: usize = 8;
+/// Each has a thread, and three chunks.
+const GATHERINGS_MAX: usize = 4;
 
 pub struct Resources {
     /// Where the first command makes the workplace.
@@ -64,6 +66,7 @@ pub struct Resources {
     pub spare_failures: std::sync::atomic::AtomicUsize,
     /// Of the secrets that the last attempt hid. A run's attempts all hide the same.
     last_forms: Mutex<(Vec<bytes::Bytes>, Arc<crate::SecretForms>)>,
+    pub gatherings: Semaphore,
     disk_jobs: Semaphore,
     removals: Semaphore,
     grown_pipes: Semaphore,
@@ -100,6 +103,7 @@ impl Resources {
             unremoved,
             attaching: Semaphore::new(1),
             spare_failures: 0.into(),
+            gatherings: Semaphore::new(GATHERINGS_MAX),
             disk_jobs,
             removals,
             grown_pipes,

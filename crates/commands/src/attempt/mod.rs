@@ -10,6 +10,7 @@ mod disk;
 mod emit;
 mod feeds;
 mod folder;
+mod gathering;
 mod given;
 mod image;
 mod input;

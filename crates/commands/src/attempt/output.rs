@@ -1,8 +1,10 @@
-//! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them.
+//! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them, unless
+//! they come fast enough for [`Gathering`].
 //!
 //! The reader of `stderr` gets what the log does, with secrets masked.
 
 use super::checkpoint::Transcript;
+use super::gathering::{Gathering, Pace};
 use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
@@ -33,6 +35,12 @@ enum Record {
     Last(Tail),
 }
 
+struct Carried {
+    bytes: usize,
+    /// How many its reader had asked for.
+    request: Option<usize>,
+}
+
 impl Output {
     pub async fn run(self, attempt: Arc<Attempt>, reads: Arc<Mutex<Reads>>) -> Step<()> {
         self.carry_all(&attempt, &mut *reads.lock().await).await.map_err(broken_pipe).inspect_err(|_| {
@@ -50,7 +58,7 @@ impl Output {
         if let Some(transcript) = &self.transcript {
             Box::pin(self.give_inherited(attempt, transcript, reads, &mut record)).await?;
         }
-        let mut has_paused = false;
+        let (mut has_paused, mut pace) = (false, Pace::default());
         loop {
             let may_pause = !std::mem::take(&mut has_paused) && matches!(&record, Record::All(mask) if mask.is_open());
             tokio::select! {
@@ -65,13 +73,19 @@ impl Output {
                     continue;
                 }
             }
-            self.carry_some(attempt, reads, &mut record).await?;
+            let Carried { bytes, request } = self.carry_some(attempt, reads, &mut record).await?;
+            if let (Some(request), Record::Last(tail), None) = (request, &mut record, &self.transcript)
+                && pace.is_fast_after(bytes)
+                && let Some(gathering) = Gathering::start(&attempt.resources, &self.pipe, request)
+            {
+                Box::pin(self.carry_gathered(attempt, reads, tail, gathering)).await?;
+            }
             tokio::task::coop::consume_budget().await;
         }
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?.bytes);
         }
         let rest = match record {
             Record::All(mut mask) if mask.is_open() && *attempt.exited[self.step].wait().await => mask.finish(),
@@ -123,7 +137,7 @@ impl Output {
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<usize> {
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<Carried> {
         let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
         if self.logged {
             attempt.turn_to_log().await;
@@ -149,7 +163,29 @@ impl Output {
         if request.is_some() && self.may_give(attempt).await {
             attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
         }
-        Ok(length)
+        Ok(Carried { bytes: length, request })
+    }
+
+    /// For an output that isn't logged.
+    async fn carry_gathered(
+        &self,
+        attempt: &Attempt,
+        reads: &mut Reads,
+        tail: &mut Tail,
+        mut gathering: Gathering<'_>,
+    ) -> io::Result<()> {
+        while let Some(mut chunk) = gathering.next().await? {
+            while !chunk.is_empty() {
+                let request = self.next_request(attempt, reads).await;
+                gathering.set_chunk_bytes(request.filter(|_| !attempt.exited[self.step].initialized()).unwrap_or(0));
+                let data = chunk.split_to(chunk.len().min(request.unwrap_or(usize::MAX)));
+                tail.add(&attempt.resources, &data).await;
+                if request.is_some() && self.may_give(attempt).await {
+                    attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn may_give(&self, attempt: &Attempt) -> bool {

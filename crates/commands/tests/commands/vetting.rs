@@ -1,6 +1,7 @@
 //! What is passed on is what an undisturbed command printed.
 
 use crate::support::*;
+use offshoot_graph::CommandEvent::{Finished, Output};
 use offshoot_graph::{CommandOutcome::*, CommandSpec};
 
 #[test]
@@ -27,6 +28,40 @@ for turn in range(256):
     let bytes = record.bytes(offshoot_graph::CommandOutput::Stdout);
     assert_eq!(outcome, Accepted(0));
     assert!(bytes.chunks(bytes.len() / 256).zip(0..=255).all(|(part, turn)| part.iter().all(|&byte| byte == turn)));
+}
+
+/// Requests are large, and the writer is mostly fast enough to be gathered.
+#[test]
+fn a_fast_output_is_whole_through_pauses_and_lent_pages() {
+    let writer = "import ctypes, fcntl, mmap, os, time
+libc, size = ctypes.CDLL(None), fcntl.fcntl(1, fcntl.F_GETPIPE_SZ)
+buffers = [mmap.mmap(-1, size) for _ in range(2)]
+for turn in range(1024):
+    buffer, sent = buffers[turn % 2], 0
+    buffer[:] = bytes([turn % 256]) * size
+    while sent < size:
+        part = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(buffer)) + sent, size - sent)
+        sent += libc.vmsplice(1, part, ctypes.c_size_t(1), 0) if turn > 500 else os.write(1, buffer[sent:])
+    if turn % 200 == 199:
+        time.sleep(0.03)";
+    let (bench, output, mut bytes) = (Bench::new(), offshoot_graph::CommandOutput::Stdout, Vec::new());
+    bench.runner.spawn(1, exec(&["python3", "-c", writer]));
+    for bytes_max in [1 << 20, 300_000, 1 << 20, 1 << 20, 700_001].into_iter().cycle() {
+        bench.runner.read(1, output, bytes_max);
+        match bench.events.iter().map(|it| it.1).find(|it| matches!(it, Output { .. } | Finished(_))).unwrap() {
+            Output { pieces, .. } => {
+                assert!((1..=bytes_max).contains(&pieces[0].parts().1.len()));
+                bytes.extend_from_slice(&pieces[0].parts().1);
+            }
+            end => {
+                assert!(matches!(end, Finished(Accepted(0))), "{end:?}");
+                break;
+            }
+        }
+    }
+    assert_eq!(bytes.len() % 1024, 0);
+    let mut parts = bytes.chunks(bytes.len() / 1024).zip((0..=255).cycle());
+    assert!(parts.all(|(part, turn)| part.iter().all(|&byte| byte == turn)));
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub mod network;
 pub mod pipe;
 #[cfg(target_os = "linux")]
 pub mod sandbox;
+mod spare_core;
 pub mod trees;
 
 #[cfg_attr(target_os = "linux", path = "linux.rs")]

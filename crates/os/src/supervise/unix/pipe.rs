@@ -1,16 +1,22 @@
 //! Pipes whose engine end never blocks. They must be made within a tokio runtime.
 
 use super::kernel;
+use super::spare_core::has_spare_core;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use std::io::{self, IoSlice};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 use tokio::io::{Interest, unix::AsyncFd};
 
 const SMALLEST_PIPE_BYTES: usize = 16 << 10;
+/// Enough for a writer to wake, and to fill the pipe.
+const SPIN_MAX: Duration = Duration::from_micros(200);
+/// A writer sleeps on a full pipe until a read has ended. After one of this size, it wakes while the rest is copied.
+const WAKING_BYTES: usize = 4 << 10;
 
 /// An end that can be sent to the guard.
 pub struct PipeEnd(pub(in crate::supervise) OwnedFd);
@@ -20,7 +26,11 @@ pub struct PipeWriter(OwnEnd);
 
 /// The engine's end of a command's output. A writer may lend its own pages with `vmsplice`, and fill them again once the
 /// pipe has given them up. So this pipe has no porch, and keeps its size.
-pub struct PipeReader(OwnEnd);
+pub struct PipeReader {
+    /// While it has one, each write wakes the runtime. It is dropped before the pipe.
+    watch: Mutex<Option<Arc<AsyncFd<RawFd>>>>,
+    pipe: OwnedFd,
+}
 
 struct OwnEnd {
     pipe: AsyncFd<OwnedFd>,
@@ -81,7 +91,7 @@ impl PipeWriter {
     /// Also gives the command's end.
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = io::pipe()?;
-        Ok((Self(OwnEnd::new(writer.into(), Interest::WRITABLE)?), PipeEnd(reader.into())))
+        Ok((Self(OwnEnd::new(writer.into())?), PipeEnd(reader.into())))
     }
 
     /// The command sees the end of its input only once this copy is closed too.
@@ -118,20 +128,39 @@ impl PipeReader {
     /// Also gives the command's end.
     pub fn new() -> io::Result<(Self, PipeEnd)> {
         let (reader, writer) = io::pipe()?;
-        Ok((Self(OwnEnd::new(reader.into(), Interest::READABLE)?), PipeEnd(writer.into())))
+        Ok((Self::of(reader.into())?, PipeEnd(writer.into())))
     }
 
     /// The same for a new pipe with a name in a folder.
     pub fn named(path: &Path) -> io::Result<(Self, PipeEnd)> {
         make_named(path)?;
-        let reader = OwnEnd::new(open(path, OFlags::RDONLY)?, Interest::READABLE)?;
-        Ok((Self(reader), PipeEnd(open(path, OFlags::WRONLY)?)))
+        Ok((Self::of(open(path, OFlags::RDONLY)?)?, PipeEnd(open(path, OFlags::WRONLY)?)))
+    }
+
+    fn of(pipe: OwnedFd) -> io::Result<Self> {
+        leave_room(&pipe)?;
+        rustix::io::ioctl_fionbio(&pipe, true)?;
+        let reader = Self { watch: Mutex::default(), pipe };
+        reader.watched().map(drop).map(|()| reader)
+    }
+
+    fn watch(&self) -> MutexGuard<'_, Option<Arc<AsyncFd<RawFd>>>> {
+        self.watch.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn watched(&self) -> io::Result<Arc<AsyncFd<RawFd>>> {
+        let mut watch = self.watch();
+        // SAFETY: the pipe is never replaced, and outlives the watch and each borrower of it.
+        let begin = || unsafe { AsyncFd::register_with_interest(self.pipe.as_raw_fd(), Interest::READABLE) };
+        let current = watch.take().map_or_else(|| begin().map(Arc::new), Ok)?;
+        Ok(watch.insert(current).clone())
     }
 
     /// Waits for bytes, and gives false if none can come any more.
     pub async fn readable(&self) -> io::Result<bool> {
+        let watch = self.watched()?;
         loop {
-            let mut readiness = self.0.pipe.readable().await?;
+            let mut readiness = watch.readable().await?;
             if self.queued_bytes() > 0 {
                 return Ok(true);
             } else if readiness.ready().is_read_closed() {
@@ -142,13 +171,13 @@ impl PipeReader {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.0.queued_bytes()
+        rustix::io::ioctl_fionread(&self.pipe).unwrap_or(0) as usize
     }
 
     /// Whether a write would wait. Only Linux tells a reader, so elsewhere that is assumed of a pipe that holds much.
     pub fn is_full(&self) -> bool {
         let queued = self.queued_bytes();
-        let writer = (cfg!(target_os = "linux") && queued > 0).then(|| reopen(self.0.pipe.get_ref(), OFlags::WRONLY));
+        let writer = (cfg!(target_os = "linux") && queued > 0).then(|| reopen(&self.pipe, OFlags::WRONLY));
         writer.and_then(Result::ok).map_or(queued >= SMALLEST_PIPE_BYTES, |writer| PipeEnd(writer).is_full())
     }
 
@@ -156,9 +185,53 @@ impl PipeReader {
     pub fn read(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.queued_bytes().min(bytes_max));
         if bytes.capacity() > 0 {
-            rustix::io::read(&self.0.pipe, rustix::buffer::spare_capacity(&mut bytes))?;
+            rustix::io::read(&self.pipe, rustix::buffer::spare_capacity(&mut bytes))?;
         }
         Ok(bytes)
+    }
+
+    /// Blocks until it has taken `bytes_max`, the time is up, or no more can come. Nobody may be in [`Self::readable`].
+    pub fn gather(&self, bytes_max: usize, time_max: Duration) -> io::Result<Vec<u8>> {
+        *self.watch() = None;
+        let (mut bytes, deadline) = (Vec::with_capacity(bytes_max), Instant::now() + time_max);
+        let spin_max = if has_spare_core() { SPIN_MAX } else { Duration::ZERO };
+        while bytes.len() < bytes_max && self.await_bytes(spin_max, deadline) {
+            let first_bytes = if spin_max.is_zero() { bytes_max } else { WAKING_BYTES };
+            match self.read_more(&mut bytes, first_bytes)? {
+                0 => break,
+                count if count == first_bytes => _ = self.read_more(&mut bytes, bytes_max)?,
+                _ => {}
+            }
+        }
+        bytes.shrink_to_fit();
+        Ok(bytes)
+    }
+
+    /// It polls, since a read would take the pipe's lock from the writer.
+    fn await_bytes(&self, spin_max: Duration, deadline: Instant) -> bool {
+        let began = Instant::now();
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            let wait = if began.elapsed() < spin_max { Duration::ZERO } else { left };
+            if poll(&mut [PollFd::new(&self.pipe, PollFlags::IN)], wait.try_into().ok().as_ref()) == Ok(1) {
+                return true;
+            }
+            // The writer may have been woken on this very core.
+            std::thread::yield_now();
+        }
+        false
+    }
+
+    /// Gives 0 if there is nothing to take now, or no room for it.
+    fn read_more(&self, bytes: &mut Vec<u8>, count_max: usize) -> io::Result<usize> {
+        let room = bytes.spare_capacity_mut();
+        let count_max = count_max.min(room.len());
+        let count = match rustix::io::read(&self.pipe, &mut room[..count_max]) {
+            Err(rustix::io::Errno::AGAIN) => 0,
+            result => result?.0.len(),
+        };
+        // SAFETY: the read has filled that much of the spare capacity.
+        unsafe { bytes.set_len(bytes.len() + count) };
+        Ok(count)
     }
 }
 
@@ -166,7 +239,7 @@ impl NamedPipe {
     pub fn create(path: &Path) -> io::Result<(Self, PipeWriter)> {
         make_named(path)?;
         let pipe = Self { path: path.to_owned(), _reader: open(path, OFlags::RDONLY)? };
-        Ok((pipe, PipeWriter(OwnEnd::new(open(path, OFlags::WRONLY)?, Interest::WRITABLE)?)))
+        Ok((pipe, PipeWriter(OwnEnd::new(open(path, OFlags::WRONLY)?)?)))
     }
 
     /// Removes what is at this path, if it is a pipe.
@@ -206,11 +279,11 @@ fn leave_room(end: &OwnedFd) -> io::Result<()> {
 }
 
 impl OwnEnd {
-    fn new(end: OwnedFd, interest: Interest) -> io::Result<Self> {
+    fn new(end: OwnedFd) -> io::Result<Self> {
         leave_room(&end)?;
         rustix::io::ioctl_fionbio(&end, true)?;
         // SAFETY: an `OwnedFd` keeps its descriptor open and the same, and it is never replaced.
-        let pipe = unsafe { AsyncFd::register_with_interest(end, interest) }?;
+        let pipe = unsafe { AsyncFd::register_with_interest(end, Interest::WRITABLE) }?;
         Ok(Self { pipe, porch: OnceLock::new() })
     }
 

@@ -131,6 +131,10 @@ impl PipeReader {
         let mut bytes = vec![0; self.queued_bytes().min(bytes_max)];
         (&self.0).read_exact(&mut bytes).map(|()| bytes)
     }
+
+    pub fn gather(&self, bytes_max: usize, _time_max: std::time::Duration) -> io::Result<Vec<u8>> {
+        self.read(bytes_max)
+    }
 }
 
 impl NamedPipe {
