@@ -10,12 +10,23 @@ use std::path::{Path, PathBuf};
 const DEPTH_MAX: usize = 128;
 /// So are those with a path this much longer than the root's, since the system takes none of over 4 KiB.
 const PATH_BYTES_MAX: usize = 2048;
+/// A removal may wait for the disk, as where that is told of each freed block. So this isn't a count of cores.
+const THREADS_MAX: usize = 16;
+const FILES_A_THREAD_MIN: usize = 128;
+/// Their paths are in memory.
+const LISTED_MAX: usize = 4096;
 
 /// Removes a folder, a file or a link. One that isn't there counts as removed. All that can go does, and the error
 /// names the first thing that is left, such as a mount point.
 pub fn remove_tree(root: &Path) -> io::Result<()> {
     match fs::symlink_metadata(root) {
-        Ok(found) if found.is_dir() => Removal { root, moved: Vec::new() }.remove(root, 0),
+        Ok(found) if found.is_dir() => {
+            let mut removal =
+                Removal { root, moved: Vec::new(), files: Vec::new(), folders: Vec::new(), result: Ok(()) };
+            let listed = removal.remove(root, 0);
+            removal.remove_listed();
+            listed.and(removal.result)
+        }
         Ok(found) if !found.is_symlink() => gone(root, fs::remove_file(root)),
         _ => gone(root, fs::remove_dir_all(root)),
     }
@@ -25,6 +36,11 @@ struct Removal<'a> {
     root: &'a Path,
     /// Folders that lay too deep, and are now in the root.
     moved: Vec<PathBuf>,
+    /// What has been listed, and is yet to be removed.
+    files: Vec<PathBuf>,
+    /// Each comes after those in it.
+    folders: Vec<PathBuf>,
+    result: io::Result<()>,
 }
 
 impl Removal<'_> {
@@ -50,7 +66,13 @@ impl Removal<'_> {
         };
         for entry in entries {
             let entry = entry?;
-            names.extend(entry.file_type().is_ok_and(|kind| kind.is_dir()).then(|| entry.file_name()));
+            match entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                true => names.push(entry.file_name()),
+                false => self.files.push(entry.path()),
+            }
+            if self.files.len() + self.folders.len() >= LISTED_MAX {
+                self.remove_listed();
+            }
         }
         let mut result = Ok(());
         for name in names {
@@ -61,13 +83,25 @@ impl Removal<'_> {
         {
             result = result.and(self.remove(&moved, 1));
         }
-        result.and_then(|()| gone(folder, fs::remove_dir_all(folder))).inspect_err(|_| {
-            fs::read_dir(folder)
-                .into_iter()
-                .flatten()
-                .map_while(Result::ok)
-                .for_each(|it| _ = fs::remove_file(it.path()));
-        })
+        // Nothing may go down into a folder that has a mount in it.
+        result.map(|()| self.folders.push(folder.into()))
+    }
+
+    fn remove_listed(&mut self) {
+        let files = std::mem::take(&mut self.files);
+        let remove = |files: &[PathBuf]| files.iter().for_each(|file| _ = fs::remove_file(file));
+        let mut shares = files.chunks(files.len().div_ceil(THREADS_MAX).max(FILES_A_THREAD_MIN));
+        std::thread::scope(|scope| {
+            let own = shares.next();
+            let is_refused =
+                |&share: &_| std::thread::Builder::new().spawn_scoped(scope, move || remove(share)).is_err();
+            shares.filter(is_refused).chain(own).for_each(remove);
+        });
+        // What is left in one is named by the error, or needs more than `remove_file`, as on Windows.
+        for folder in self.folders.drain(..) {
+            let removed = fs::remove_dir(&folder).or_else(|_| gone(&folder, fs::remove_dir_all(&folder)));
+            self.result = std::mem::replace(&mut self.result, Ok(())).and(removed);
+        }
     }
 }
 
