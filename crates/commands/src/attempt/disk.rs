@@ -16,6 +16,7 @@ const RESERVE_INODES: u64 = 32 << 10;
 const SPARED_BYTES: u64 = 4 << 30;
 /// Many programs remove what they have written when they fail, so the disk is also looked at while they run.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const JUST_NOW: Duration = Duration::from_millis(5);
 /// Only a write tells of a quota, or of a disk that has died.
 const PROBE_BYTES: usize = 256 << 10;
 
@@ -32,7 +33,14 @@ impl Attempt {
         if self.spec.limits.disk.is_some() {
             self.look_at_disk(folder, self.spec.limits.disk).await;
         }
-        let work = async { tokio::join!(biased; self.look_at_disk(folder, None), self.metered(folder, work)).1 };
+        let first_look = async {
+            // Inputs may have taken the room since.
+            let has_files = self.spec.files || self.spec.shared || self.spec.item_files;
+            if has_files || folder.had_room_at.is_none_or(|at| at.elapsed() > JUST_NOW) {
+                self.look_at_disk(folder, None).await;
+            }
+        };
+        let work = async { tokio::join!(biased; first_look, self.metered(folder, work)).1 };
         let watch = async {
             loop {
                 tokio::time::sleep(LOOK_EVERY).await;

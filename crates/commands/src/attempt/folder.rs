@@ -13,6 +13,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 use tokio::sync::OnceCell;
 
 pub struct Folder {
@@ -24,10 +25,25 @@ pub struct Folder {
     pub mounts: OnceCell<super::mounted::Mounts>,
     is_given_away: AtomicBool,
     when_new: Option<Condition>,
+    /// The first tag of its attempt's guard.
+    guard: u64,
+    /// When its disk was known to have just had room.
+    pub had_room_at: Option<Instant>,
 }
 
 impl Folder {
+    fn at(root: PathBuf, attempt: &Attempt, lasting: Option<Lasting>, when_new: Option<Condition>) -> Self {
+        let (is_given_away, guard) = (lasting.is_some().into(), attempt.guard.first_tag());
+        let (container, mounts, had_room_at) = Default::default();
+        Self { root, lasting, container, mounts, is_given_away, when_new, guard, had_room_at }
+    }
+
     pub(super) async fn create(attempt: &Arc<Attempt>, lasting: Option<Lasting>) -> Step<Self> {
+        if lasting.is_none()
+            && let Some((root, when_new)) = attempt.resources.spare_folders.take_ready(attempt.guard.first_tag())
+        {
+            return Ok(Self { had_room_at: Some(Instant::now()), ..Self::at(root, attempt, None, Some(when_new)) });
+        }
         let mut shortage = Shortage::new(&attempt.resources.activity);
         loop {
             let (own, lasting) = (attempt.clone(), lasting.clone());
@@ -37,16 +53,7 @@ impl Folder {
                     Some(lasting) => (Some(lasting.root.clone()), None),
                     None => own.resources.spare_folders.take(&workplace).unzip(),
                 };
-                let root = spare.unwrap_or_else(|| workplace.join(new_name()));
-                let is_given_away = AtomicBool::new(lasting.is_some());
-                let mut folder = Self {
-                    root,
-                    is_given_away,
-                    lasting,
-                    container: OnceCell::new(),
-                    mounts: OnceCell::new(),
-                    when_new,
-                };
+                let mut folder = Self::at(spare.unwrap_or_else(|| workplace.join(new_name())), &own, lasting, when_new);
                 if folder.when_new.is_none() {
                     let parts = [folder.work(), folder.home(), folder.temporary()];
                     parts.iter().try_for_each(|part| offshoot_os::create_private_dir(part))?;
@@ -72,12 +79,12 @@ impl Folder {
     }
 
     pub async fn dispose(self, resources: &Arc<Resources>, has_ended_well: bool) {
-        let Self { root, when_new, container, mounts, is_given_away, .. } = self;
+        let Self { root, when_new, container, mounts, is_given_away, guard, .. } = self;
         let (own, when_new) = (resources.clone(), when_new.filter(|_| has_ended_well && !container.initialized()));
         drop((container, mounts));
         if !is_given_away.into_inner() {
             resources
-                .remove_unless(root, move |root| when_new.is_some_and(|it| own.spare_folders.offer(root, it)))
+                .remove_unless(root, move |root| when_new.is_some_and(|it| own.spare_folders.offer(root, it, guard)))
                 .await;
         }
     }

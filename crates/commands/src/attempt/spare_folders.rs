@@ -6,13 +6,29 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 const SPARES_MAX: usize = 64;
+/// A look at a folder and its disk may be this old by a command's start anyway, on a busy machine.
+const LOOK_LASTS: Duration = Duration::from_millis(20);
 /// The attempt's folder and those in it, each with the number of its entries.
 const PARTS: [(&str, usize); 4] = [("work", 0), ("tmp", 0), ("home", 0), ("", 3)];
 
 #[derive(Default)]
-pub struct SpareFolders(Mutex<Vec<PathBuf>>);
+pub struct SpareFolders(Mutex<Vec<Spare>>);
+
+struct Spare {
+    root: PathBuf,
+    /// Only if its disk had room.
+    last_look: Option<Look>,
+}
+
+struct Look {
+    at: Instant,
+    /// The first tag of the guard that has its workplace.
+    guard: u64,
+    condition: Condition,
+}
 
 /// How an attempt's folders are. Their times tell of changes to attributes too.
 #[derive(PartialEq)]
@@ -32,24 +48,34 @@ pub fn new_name() -> String {
     NEXT.fetch_add(1, Ordering::Relaxed).to_string()
 }
 
-/// Its methods block.
 impl SpareFolders {
-    /// One in this workplace, as it is now.
+    /// One that has only just been looked at, on a disk that had room.
+    pub fn take_ready(&self, guard: u64) -> Option<(PathBuf, Condition)> {
+        let is_ready = |look: &Look| look.guard == guard && look.at.elapsed() < LOOK_LASTS;
+        let spare = lock(&self.0).pop_if(|spare| spare.last_look.as_ref().is_some_and(is_ready))?;
+        Some((spare.root, spare.last_look?.condition))
+    }
+
+    /// One in this workplace, as it is now. It blocks.
     pub fn take(&self, workplace: &Path) -> Option<(PathBuf, Condition)> {
-        let spare = lock(&self.0).pop().filter(|spare| spare.parent() == Some(workplace))?;
+        let spare = lock(&self.0).pop().filter(|spare| spare.root.parent() == Some(workplace))?.root;
         Condition::of(&spare).map(|condition| (spare, condition))
     }
 
-    /// Gives whether it has moved the folder away. No process may be using that.
-    pub fn offer(&self, root: &Path, when_new: Condition) -> bool {
+    /// Gives whether it has moved the folder away. No process may be using that. It blocks.
+    pub fn offer(&self, root: &Path, when_new: Condition, guard: u64) -> bool {
         // Times may be too coarse to show a quick command's files.
         let is_empty =
             |(name, entries)| root.join(name).read_dir().is_ok_and(|all| all.take(entries + 1).count() == entries);
         let spare = root.with_file_name(new_name());
         let is_wanted = lock(&self.0).len() < SPARES_MAX;
         let is_untouched = is_wanted && Condition::of(root) == Some(when_new) && PARTS.into_iter().all(is_empty);
-        let is_taken = is_untouched && fs::rename(root, &spare).is_ok();
-        lock(&self.0).extend(is_taken.then_some(spare));
-        is_taken
+        if !is_untouched || fs::rename(root, &spare).is_err() {
+            return false;
+        }
+        let (at, has_room) = (Instant::now(), super::disk::lack_of_room(&spare, None).is_none());
+        let last_look = Condition::of(&spare).filter(|_| has_room).map(|condition| Look { at, guard, condition });
+        lock(&self.0).push(Spare { root: spare, last_look });
+        true
     }
 }

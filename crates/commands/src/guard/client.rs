@@ -12,8 +12,8 @@ use std::ffi::OsString;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use tokio::process::{Child, Command};
 use tokio::runtime::Handle;
@@ -31,6 +31,13 @@ type Outgoing = (Request, Vec<PipeEnd>);
 pub struct Guard {
     /// Holds at most a few requests for each command.
     requests: mpsc::UnboundedSender<Outgoing>,
+    /// How many of those are yet to be sent whole.
+    unsent: AtomicUsize,
+    /// A request that would overtake nothing, not even a lease, goes on it at once. That saves the wake-up of a thread.
+    line: Mutex<Weak<GuardLine>>,
+    leases: Leases,
+    /// The last of those that has been sent whole.
+    lease_known: Mutex<Option<Lease>>,
     listeners: Mutex<HashMap<u64, mpsc::UnboundedSender<Report>>>,
     /// The high half is random, so that no other guard on the machine has these.
     tags: RangeInclusive<u64>,
@@ -150,6 +157,10 @@ impl Guard {
         let (requests, outgoing) = mpsc::unbounded_channel();
         let guard = Arc::new(Self {
             requests,
+            unsent: AtomicUsize::new(0),
+            line: Mutex::default(),
+            leases: lease,
+            lease_known: Mutex::default(),
             listeners: Mutex::default(),
             tags: tags_from((offshoot_os::random_id() >> 33).max(1) << 32).expect("it is a first tag"),
             started: AtomicU32::new(0),
@@ -163,9 +174,7 @@ impl Guard {
         let (this, for_requests, command) = (guard.clone(), for_requests.clone(), command.to_vec());
         runtime.spawn(async move {
             let outcome = match start_process(&command).await {
-                Ok((line, child)) => {
-                    this.run(&for_requests, line, child, outgoing, lease).await.unwrap_or_else(guard_failure)
-                }
+                Ok((line, child)) => this.run(&for_requests, line, child, outgoing).await.unwrap_or_else(guard_failure),
                 Err(outcome) => outcome,
             };
             this.alive.store(false, Ordering::Relaxed);
@@ -250,8 +259,14 @@ impl Guard {
     }
 
     fn send(&self, request: Request, ends: Vec<PipeEnd>) {
-        // If the guard is gone, `ended` says so.
-        self.requests.send((request, ends)).ok();
+        let lease = *self.leases.borrow();
+        let (knows_lease, line) = (lease == *lock(&self.lease_known), lock(&self.line));
+        let is_next = knows_lease && self.unsent.load(Ordering::Acquire) == 0;
+        if !(is_next && line.upgrade().is_some_and(|line| line.try_send(&encode(&request), &ends))) {
+            self.unsent.fetch_add(1, Ordering::Relaxed);
+            // If the guard is gone, `ended` says so.
+            self.requests.send((request, ends)).ok();
+        }
     }
 
     async fn run(
@@ -260,11 +275,11 @@ impl Guard {
         line: GuardLine,
         child: Child,
         outgoing: mpsc::UnboundedReceiver<Outgoing>,
-        lease: Leases,
     ) -> io::Result<CommandOutcome> {
         let (line, mut sending) = (Arc::new(line), JoinSet::new());
         let (this, same_line) = (self.clone(), line.clone());
-        sending.spawn_on(async move { send_requests(&same_line, outgoing, lease, &this.lease).await }, for_requests);
+        *lock(&self.line) = Arc::downgrade(&line);
+        sending.spawn_on(async move { this.send_requests(&same_line, outgoing).await }, for_requests);
         tokio::select! {
             _ = sending.join_next() => {}
             _ = self.deliver_reports(&line) => {}
@@ -274,6 +289,27 @@ impl Guard {
         sending.shutdown().await;
         drop(line);
         self.bury(child).await
+    }
+
+    async fn send_requests(&self, line: &GuardLine, mut outgoing: mpsc::UnboundedReceiver<Outgoing>) -> io::Result<()> {
+        let mut leases = self.leases.clone();
+        leases.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = leases.changed() => {
+                    let Some(lease) = *leases.borrow_and_update() else { continue };
+                    let request = Request::Lease(keep_lead(&mut lock(&self.lease), lease));
+                    line.send(&encode(&request), &[]).await?;
+                    *lock(&self.lease_known) = Some(lease);
+                }
+                Some((request, ends)) = outgoing.recv() => {
+                    line.send(&encode(&request), &ends).await?;
+                    self.unsent.fetch_sub(1, Ordering::Release);
+                }
+                else => return Ok(()),
+            }
+        }
     }
 
     async fn deliver_reports(&self, line: &GuardLine) -> io::Result<()> {
@@ -324,27 +360,6 @@ fn keep_lead(sent: &mut Option<Lease>, mut lease: Lease) -> Lease {
         lease.freeze_at = lease.freeze_at.min(lease.until.saturating_sub(last.until - last.freeze_at));
     }
     *sent.insert(lease)
-}
-
-async fn send_requests(
-    line: &GuardLine,
-    mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
-    mut lease: Leases,
-    sent: &Mutex<Option<Lease>>,
-) -> io::Result<()> {
-    lease.mark_changed();
-    loop {
-        let (request, ends) = tokio::select! {
-            biased;
-            Ok(()) = lease.changed() => match *lease.borrow_and_update() {
-                Some(lease) => (Request::Lease(keep_lead(&mut lock(sent), lease)), Vec::new()),
-                None => continue,
-            },
-            Some(next) = outgoing.recv() => next,
-            else => return Ok(()),
-        };
-        line.send(&encode(&request), &ends).await?;
-    }
 }
 
 impl Process {

@@ -60,7 +60,7 @@ pub enum Request {
     },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     pub until: Duration,
     /// A freeze takes a moment, and must be confirmed by the end.

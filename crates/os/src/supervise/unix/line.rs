@@ -34,7 +34,11 @@ pub(super) fn take_child_signal() -> bool {
 }
 
 /// The engine's side. Dropping it tells the guard that the engine is gone.
-pub struct GuardLine(tokio::net::UnixStream);
+pub struct GuardLine {
+    socket: tokio::net::UnixStream,
+    /// A frame of at most this size is sent whole, or not at all.
+    whole_bytes_max: usize,
+}
 
 impl GuardLine {
     /// The guard gets a process group of its own, so that a signal to the engine's group misses it. It inherits the
@@ -42,7 +46,11 @@ impl GuardLine {
     pub fn start(mut guard: Command) -> io::Result<(Self, Child)> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
-        let line = Self(tokio::net::UnixStream::from_std(ours)?);
+        // Linux cuts a message only where it passes half the socket's buffer, or 32 KiB.
+        let buffer_bytes =
+            if cfg!(target_os = "linux") { rustix::net::sockopt::socket_send_buffer_size(&ours)? } else { 0 };
+        let whole_bytes_max = (buffer_bytes / 4).min(16 << 10);
+        let line = Self { socket: tokio::net::UnixStream::from_std(ours)?, whole_bytes_max };
         Ok((line, guard.stdin(OwnedFd::from(theirs)).process_group(0).spawn()?))
     }
 
@@ -52,9 +60,16 @@ impl GuardLine {
         let mut sent = 0;
         while sent < frame.len() {
             let ends = if sent == 0 { ends } else { &[] };
-            sent += self.0.async_io(Interest::WRITABLE, || send_with_ends(&self.0, &frame[sent..], ends)).await?;
+            sent +=
+                self.socket.async_io(Interest::WRITABLE, || send_with_ends(&self.socket, &frame[sent..], ends)).await?;
         }
         Ok(())
+    }
+
+    /// Gives whether it has sent the message. It may come at any time but during the [`Self::send`] of a long one.
+    pub fn try_send(&self, bytes: &[u8], ends: &[PipeEnd]) -> bool {
+        let frame = frame::encode(bytes, &vec![0; ends.len()]);
+        frame.len() <= self.whole_bytes_max && send_with_ends(&self.socket, &frame, ends).is_ok()
     }
 
     /// Fails once the guard is gone. `inbox` holds what has arrived of later messages.
@@ -63,9 +78,9 @@ impl GuardLine {
             if let Some(frame) = frame::take(inbox) {
                 return Ok(frame.payload);
             }
-            self.0.readable().await?;
+            self.socket.readable().await?;
             let mut bytes = [0; READ_BYTES];
-            match self.0.try_read(&mut bytes) {
+            match self.socket.try_read(&mut bytes) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(count) => inbox.extend(&bytes[..count]),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}

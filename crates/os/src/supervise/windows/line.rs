@@ -32,6 +32,10 @@ impl GuardLine {
         Ok((Self { requests, reports, guard }, child))
     }
 
+    pub fn try_send(&self, _bytes: &[u8], _ends: &[PipeEnd]) -> bool {
+        false
+    }
+
     pub async fn send(&self, bytes: &[u8], ends: &[PipeEnd]) -> io::Result<()> {
         let handles = ends.iter().map(|end| self.copy_to_guard(end)).collect::<io::Result<Vec<_>>>()?;
         let (frame, mut sent) = (frame::encode(bytes, &handles), 0);
