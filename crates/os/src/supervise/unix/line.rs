@@ -51,7 +51,8 @@ impl GuardLine {
             if cfg!(target_os = "linux") { rustix::net::sockopt::socket_send_buffer_size(&ours)? } else { 0 };
         let whole_bytes_max = (buffer_bytes / 4).min(16 << 10);
         let line = Self { socket: tokio::net::UnixStream::from_std(ours)?, whole_bytes_max };
-        Ok((line, guard.stdin(OwnedFd::from(theirs)).process_group(0).spawn()?))
+        guard.stdin(OwnedFd::from(theirs)).process_group(0);
+        Ok((line, super::trap::spawn_guard(guard)?))
     }
 
     /// One at a time.

@@ -9,6 +9,7 @@ pub mod pipe;
 #[cfg(target_os = "linux")]
 pub mod sandbox;
 mod spare_core;
+mod trap;
 pub mod trees;
 
 #[cfg_attr(target_os = "linux", path = "linux.rs")]

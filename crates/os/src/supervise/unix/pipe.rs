@@ -30,6 +30,7 @@ pub struct PipeReader {
     /// While it has one, each write wakes the runtime. It is dropped before the pipe.
     watch: Mutex<Option<Arc<AsyncFd<RawFd>>>>,
     pipe: OwnedFd,
+    wide: OnceLock<Option<Arc<super::trap::Wide>>>,
 }
 
 struct OwnEnd {
@@ -140,7 +141,7 @@ impl PipeReader {
     fn of(pipe: OwnedFd) -> io::Result<Self> {
         leave_room(&pipe)?;
         rustix::io::ioctl_fionbio(&pipe, true)?;
-        let reader = Self { watch: Mutex::default(), pipe };
+        let reader = Self { watch: Mutex::default(), pipe, wide: OnceLock::new() };
         reader.watched().map(drop).map(|()| reader)
     }
 
@@ -194,9 +195,11 @@ impl PipeReader {
     pub fn gather(&self, bytes_max: usize, time_max: Duration) -> io::Result<Vec<u8>> {
         *self.watch() = None;
         let (mut bytes, deadline) = (Vec::with_capacity(bytes_max), Instant::now() + time_max);
-        let spin_max = if has_spare_core() { SPIN_MAX } else { Duration::ZERO };
+        self.wide.get_or_init(|| super::trap::widen(&self.pipe));
+        let way = super::trap::WAY.as_str();
+        let spin_max = if !matches!(way, "poll" | "trap") && has_spare_core() { SPIN_MAX } else { Duration::ZERO };
         while bytes.len() < bytes_max && self.await_bytes(spin_max, deadline) {
-            let first_bytes = if spin_max.is_zero() { bytes_max } else { WAKING_BYTES };
+            let first_bytes = if spin_max.is_zero() || way == "spin" { bytes_max } else { WAKING_BYTES };
             match self.read_more(&mut bytes, first_bytes)? {
                 0 => break,
                 count if count == first_bytes => _ = self.read_more(&mut bytes, bytes_max)?,
@@ -225,7 +228,14 @@ impl PipeReader {
     fn read_more(&self, bytes: &mut Vec<u8>, count_max: usize) -> io::Result<usize> {
         let room = bytes.spare_capacity_mut();
         let count_max = count_max.min(room.len());
-        let count = match rustix::io::read(&self.pipe, &mut room[..count_max]) {
+        let (trap, mut source) = (super::trap::WIDE.read().unwrap(), &self.pipe);
+        if let Some(Some(wide)) = self.wide.get().filter(|_| trap.is_some()) {
+            if !matches!(kernel::move_pages(source, &wide.entrance, count_max), Ok(1..)) {
+                return Ok(0);
+            }
+            source = &wide.exit;
+        }
+        let count = match rustix::io::read(source, &mut room[..count_max]) {
             Err(rustix::io::Errno::AGAIN) => 0,
             result => result?.0.len(),
         };
