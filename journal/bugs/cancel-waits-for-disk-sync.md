@@ -1,6 +1,6 @@
 # cancel-waits-for-disk-sync
 
-Status: open
+Status: fixed
 Part: 3
 Summary: Cancelling a run whose running command has `cache_folders` waits for a sync of the whole scratch disk, which on a busy disk takes longer than `--lease` and `--grace`.
 
@@ -11,4 +11,6 @@ Summary: Cancelling a run whose running command has `cache_folders` waits for a 
   took 12.3 s on the root and 12.1 s on an engine. Without them it took 0.14 s. The first record has no system calls, so it only fits this cause.
 - **Whether it must wait.** No. The sync guards only this machine's copy, which is never needed: a write that the disk refuses later leaves a file's stamp as it was.
   A stopped command could sync just the files that it changed, or keep only the hashes of those that it left untouched. Skipping the sync and keeping all hashes would be wrong.
-- **Test.** None yet.
+- **Fix.** Each hash says whether its file was synced. A stopped command keeps only those, so the rest are laid out again from the host's store or
+  the cache. The format of a slot's hashes is new, so that happens once to all of an older slot. [cancel-waits-for-folders-save](cancel-waits-for-folders-save.md) is left.
+- **Test.** `a_cancelled_command_with_cache_folders_waits_for_no_sync_of_the_whole_disk` failed before, and `only_files_that_are_untouched_since_a_sync_count_as_synced`.

@@ -29,6 +29,8 @@ struct Seen {
     hashes: Box<[Digest]>,
     /// It was made from a version, and no command has touched it since.
     is_pristine: bool,
+    /// An earlier visit saw its bytes reach the disk.
+    is_synced: bool,
 }
 
 fn stamp(metadata: &Metadata) -> Stamp {
@@ -59,9 +61,18 @@ impl Hashes {
     /// Notes what has just been made from a version, or else given another time.
     pub fn note(&mut self, root: &Path, path: &Bytes, hashes: &[Digest], is_new: bool) -> io::Result<()> {
         let is_pristine = is_new || self.0.get(path).is_some_and(|it| it.is_pristine);
+        let is_synced = !is_new && self.0.get(path).is_some_and(|it| it.is_synced);
         let stamp = stamp(&on_disk(root, path).symlink_metadata()?);
-        self.0.insert(path.clone(), Seen { stamp, hashes: hashes.into(), is_pristine });
+        self.0.insert(path.clone(), Seen { stamp, hashes: hashes.into(), is_pristine, is_synced });
         Ok(())
+    }
+
+    pub fn mark_synced(&mut self) {
+        self.0.values_mut().for_each(|seen| seen.is_synced = true);
+    }
+
+    pub fn forget_unsynced(&mut self) {
+        self.0.retain(|_, seen| seen.is_synced);
     }
 
     /// Moves the untouched files that nothing has open for writing into new folders below `to`, and forgets the rest. Unless
@@ -177,8 +188,9 @@ impl Scan<'_> {
             _ => hash(&on_disk(self.root, path), stamp.1).map_err(about(path)),
         })?;
         for ((path, mode, stamp @ (_, len, time, _)), hashes) in self.unhashed.drain(..).zip(all_hashes) {
-            let is_pristine = self.known.0.remove(&path).is_some_and(|it| it.is_pristine && it.stamp == stamp);
-            self.hashes.0.insert(path.clone(), Seen { stamp, hashes: hashes.clone(), is_pristine });
+            let untouched = self.known.0.remove(&path).filter(|it| it.stamp == stamp);
+            let (is_pristine, is_synced) = untouched.map(|it| (it.is_pristine, it.is_synced)).unwrap_or_default();
+            self.hashes.0.insert(path.clone(), Seen { stamp, hashes: hashes.clone(), is_pristine, is_synced });
             self.tree.push((path, Entry { content: Content::File { hashes, len }, mode, time }));
         }
         Ok(())
@@ -198,4 +210,22 @@ fn hash(path: &Path, len: u64) -> io::Result<Box<[Digest]>> {
         Ok(hasher.finalize().into())
     };
     (0..len).step_by(BLOB_BYTES).map(hash_chunk).collect()
+}
+
+#[test]
+fn only_files_that_are_untouched_since_a_sync_count_as_synced() {
+    let (root, mut hashes) = (tempfile::tempdir().unwrap(), Hashes::default());
+    let names = ["dated", "remade", "rewritten", "untouched", "younger"].map(Bytes::from);
+    let write = |name: &[u8], text| fs::write(on_disk(root.path(), name), text).unwrap();
+    names[..4].iter().for_each(|name| write(name, "first"));
+    hashes.scan(root.path(), &names, 10).unwrap();
+    hashes.mark_synced();
+
+    hashes.note(root.path(), &names[0], &[Digest::default()], false).unwrap();
+    hashes.note(root.path(), &names[1], &[Digest::default()], true).unwrap();
+    [&names[2], &names[4]].iter().for_each(|name| write(name, "second"));
+    hashes.scan(root.path(), &names, 10).unwrap();
+    hashes.forget_unsynced();
+
+    assert_eq!(Vec::from_iter(hashes.0.keys()), ["dated", "untouched"]);
 }

@@ -36,7 +36,7 @@ const UNSYNCED: &str = "unsynced";
 const SCOPE: &str = "scope";
 const RUN: &str = "run";
 const DROPS: &str = "drops";
-const HASHES_FORMAT: &str = "offshoot slot hashes 4";
+const HASHES_FORMAT: &str = "offshoot slot hashes 5";
 const KEY_DIGITS: usize = 16;
 const UNUSED_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Two readings of when the machine started differ by less than this, unless it has started again.
@@ -227,7 +227,7 @@ impl Slot {
         decoded.filter(|(boot, _)| boot.abs_diff(boot_time()) < BOOT_SLACK_S).unwrap_or_default().1
     }
 
-    /// They last only for this visit, unless [`Self::confirm_hashes`] follows.
+    /// They last only for this visit.
     pub fn keep_hashes(&self, hashes: &Hashes) -> io::Result<()> {
         let path = self.folder.join(UNSYNCED);
         let mut file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
@@ -241,9 +241,16 @@ impl Slot {
         )
     }
 
-    /// A write that the disk refuses later leaves a file's stamp as it was, so this waits for all of them.
-    pub fn confirm_hashes(&self) -> io::Result<()> {
-        match self.writes.as_ref().map(|it| it.sync()).transpose()?.is_some() && self.await_tick() {
+    /// Keeps them for later visits. A write that the disk refuses later leaves a file's stamp as it was, so a file counts
+    /// only once it is synced. That waits for every other program's writes too, so in a hurry the rest are forgotten.
+    pub fn hand_hashes_on(&self, mut hashes: Hashes, is_hurried: bool) -> io::Result<()> {
+        match &self.writes {
+            None => return remove_tree(&self.folder.join(HASHES)),
+            Some(_) if is_hurried => hashes.forget_unsynced(),
+            Some(writes) => writes.sync().map(|()| hashes.mark_synced())?,
+        }
+        self.keep_hashes(&hashes)?;
+        match self.await_tick() {
             true => fs::rename(self.folder.join(UNSYNCED), self.folder.join(HASHES)),
             false => remove_tree(&self.folder.join(HASHES)),
         }

@@ -59,6 +59,8 @@ pub struct Visit {
     has_checks: bool,
     /// Whether what the command started from may have been dropped since. A save finds that out.
     pub is_dropped: bool,
+    /// Whether the command was stopped, so that somebody waits for it to be gone.
+    pub is_hurried: bool,
     kept_bytes: u64,
 }
 
@@ -152,6 +154,7 @@ impl Visit {
             has_folders: false,
             has_checks: false,
             is_dropped: false,
+            is_hurried: false,
             kept_bytes: 0,
         }))
     }
@@ -466,8 +469,7 @@ impl Visit {
             .try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))?;
         let mut hashes = self.slot.hashes();
         let kept = hashes.scan_kept(&self.slot.kept(), &self.wish.folders, entries_max)?;
-        self.slot.keep_hashes(&hashes)?;
-        self.slot.confirm_hashes()?;
+        self.slot.hand_hashes_on(hashes, self.is_hurried)?;
         self.kept_bytes = kept.bytes();
         Ok(kept)
     }

@@ -183,7 +183,8 @@ impl Attempt {
             self.say(&format!("[cache_folders: {report}]")).await;
         }
         Box::pin(self.return_files()).await;
-        on_thread(move || drop(lock(&lasting.visit).take())).await;
+        let is_stopped = self.is_unwanted.initialized() || self.interrupted.initialized();
+        on_thread(move || lock(&lasting.visit).take().into_iter().for_each(|mut it| it.is_hurried = is_stopped)).await;
     }
 
     pub(super) async fn say(&self, line: &str) {

@@ -139,6 +139,20 @@ fn delay_first_calls(folder: &Folder, pids: &[u32], calls: &str) -> Child {
 
 #[test]
 #[ignore = "needs root and strace"]
+fn a_cancelled_command_with_cache_folders_waits_for_no_sync_of_the_whole_disk() {
+    let folder = Folder::new();
+    let mut run = folder.start_body(r#"sh("mkdir t; echo new > t/a; hold on", cache_folders: ["t"])"#, "");
+    run.until_held("on", 1);
+    let mut strace = delay_first_calls(&folder, &[run.pid()], "syncfs");
+    folder.signal(run.pid(), processes::Signal::INT);
+    run.ends("cancelled");
+    strace.wait().unwrap();
+    let calls = folder.text("calls");
+    assert!(calls.contains("SIGINT") && !calls.contains("syncfs"), "{calls}");
+}
+
+#[test]
+#[ignore = "needs root and strace"]
 fn a_slow_sync_does_not_let_a_stream_run_ahead_of_a_stalled_reader() {
     let folder = Folder::new();
     let mut run = folder.start_body("concat(stdin(), random_bytes(400MiB)) | stdout()", "");

@@ -67,7 +67,7 @@ fn thousands_of_outputs_wait_for_a_command_within_the_limit() {
 }
 
 #[test]
-#[ignore = "stages nearly 20,000 folders"]
+#[ignore = "stages over 11,000 folders"]
 fn too_many_outputs_that_wait_for_a_command_end_the_run_within_the_limit() {
     let body = with_waiting_outputs(30_000, r#"file(n) | write_files("out")"#);
     Folder::new().start_body(&body, "--memory 64MiB").ends("over_limit").assert_says("--memory").assert_kept_to(64);
