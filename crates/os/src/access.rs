@@ -33,6 +33,15 @@ mod system {
         Some(path.metadata().ok()?.gid())
     }
 
+    /// Whether a folder passes a POSIX ACL on to what is made in it.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+    pub fn has_default_acl(folder: &Path) -> bool {
+        #[cfg(target_os = "linux")]
+        return rustix::fs::getxattr(folder, "system.posix_acl_default", &mut [0u8; 0]).is_ok();
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
     /// Gives `new` the `mode`, and the owner, group and ACL of the file at `old`. Where this user can't pass the group or
     /// the ACL on, the mode is narrowed, so that nobody gains by it.
     pub fn pass_access_on(old: &Path, metadata: &Metadata, new: &Path, mut mode: u32) -> io::Result<()> {
@@ -152,6 +161,10 @@ mod system {
 
     pub fn group_without_acl(_path: &Path) -> Option<u32> {
         Some(0)
+    }
+
+    pub fn has_default_acl(_folder: &Path) -> bool {
+        false
     }
 
     pub fn pass_access_on(_old: &Path, _metadata: &Metadata, new: &Path, mode: u32) -> io::Result<()> {

@@ -31,8 +31,8 @@ mod trees;
 mod unchanged;
 
 pub use access::{
-    create_most_open_file, group_without_acl, have_one_group, have_one_owner, is_user_name, pass_access_on,
-    why_irreplaceable,
+    create_most_open_file, group_without_acl, has_default_acl, have_one_group, have_one_owner, is_user_name,
+    pass_access_on, why_irreplaceable,
 };
 pub use clock::now;
 pub use cloud::is_metadata_address;

@@ -18,7 +18,9 @@ use crate::syncs::{Syncs, folder_of, map_in_shares};
 use crate::watches::watch_folder;
 use offshoot_filetree::{Folders, check_relative, if_settable, remove_tree, saved_folder_mode};
 use offshoot_graph::{FileHeader, FileKind};
-use offshoot_os::{file_mode, group_without_acl, path_from_bytes, rename_to_free_name, set_file_mode, set_modified};
+use offshoot_os::{
+    file_mode, group_without_acl, has_default_acl, path_from_bytes, rename_to_free_name, set_file_mode, set_modified,
+};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -57,7 +59,7 @@ pub fn trial(root: &Root, Layout { dir, staging, .. }: &Layout) -> Option<Trial>
     let [there, here] = [nearest, staging].map(|folder| {
         // A shape's folders get their modes late, which clears this bit unless the user is in their group.
         let is_plain = file_mode(&folder.metadata().ok()?) & SETGID == 0;
-        root.route.lock().try_out(root, staging, folder).ok().filter(|_| is_plain)
+        root.route.lock().try_out(root, staging, folder).ok().filter(|_| is_plain && !has_default_acl(folder))
     });
     there.filter(|trial| there == here && trial.group.is_some() && watch_folder(staging))
 }
@@ -124,7 +126,8 @@ pub fn prepare(root: &Root, layout: &Layout, manifest: &Staged, end: u64, syncs:
 
 /// `None` if another program has added an empty folder to a shape that isn't prepared yet, or changed a folder's rights.
 fn count_files(folder: &Path, trial: Trial) -> Option<u64> {
-    if file_mode(&folder.metadata().ok()?) != trial.allowed || group_without_acl(folder) != trial.group {
+    let mode = file_mode(&folder.metadata().ok()?);
+    if mode != trial.allowed || group_without_acl(folder) != trial.group || has_default_acl(folder) {
         return None;
     }
     let count = |entry: io::Result<fs::DirEntry>| {

@@ -268,3 +268,19 @@ fn a_tree_in_a_setgid_folder_has_no_shape() {
     engine.stage("write_files", 1, "out", &plain_tree(0).concat()).unwrap();
     assert!(!staged_files(base.path()).is_empty() && !is_in_shape(base.path()));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs setfacl"]
+fn a_default_acl_that_another_program_sets_in_a_shape_is_not_published() {
+    let base = tempdir().unwrap();
+    let engine = Engine::create(base.path());
+    let whole = engine.stage("write_files", 1, "out", &plain_tree(0).concat()).unwrap();
+    let file = staged_files(base.path()).into_iter().find(|path| path.ends_with("702")).unwrap();
+    let acl = |tool, flags: &[&str], path| std::process::Command::new(tool).args(flags).arg(path).output().unwrap();
+    assert!(acl("setfacl", &["-dm", "u:1234:rwx"], file.parent().unwrap()).status.success());
+    engine.commit(&whole).unwrap();
+    let out = base.path().join("out");
+    let listed = acl("getfacl", &["-R", "--skip-base"], &out);
+    assert!(listed.status.success() && listed.stdout.is_empty(), "{listed:?}");
+}
