@@ -36,6 +36,11 @@ _BUSY = """treatment main(commands: Int) {
     range(commands) | each(i => sh('''printf "%0200d\\n" "$I" >&2; echo "$I"''', env: { I: "{i}" }), width: 8)
         | stdout()
 }"""
+# Each command holds its item's lock, so a second attempt beside it would fail the run.
+_STEADY = """treatment main(n: Int, gate: String) {
+    range(400) | each(i => sh('''exec 9>"$GATE.$N.$I"; flock -n 9 && { [ -e "$GATE" ] || sleep 1; } && echo "$I"''',
+        env: { GATE: gate, N: "{n}", I: "{i}" }) on pool(size: 1, tags: ["scarce"])) | stdout()
+}"""
 _pool = ThreadPoolExecutor(48)
 
 
@@ -75,13 +80,14 @@ class DistantFleet(Fleet):
         body = {"program": "p", "files": {"p": program}, "parameters": parameters, "options": {"deadline": "1h"}}
         return str(json.loads(self.call(replica, "", body))["id"])
 
-    def await_event(self, run: str, name: str, machines: list[Machine]) -> float:
-        """Reads the disks, so as to put no load on the store."""
+    def await_event(self, run: str, name: str, machines: list[Machine], after_root: float = 0) -> float:
+        """Reads the disks, so as to put no load on the store. It passes over roots that began before `after_root`."""
         for _ in range(600):
             for path in [it / "events.jsonl" for machine in machines for it in self.root_folders(machine, run)]:
                 with contextlib.suppress(OSError, ValueError, StopIteration):
-                    events = map(json.loads, path.read_text().splitlines())
-                    return float(next(event["time"] for event in events if event["event"].startswith(name)))
+                    events = list(map(json.loads, path.read_text().splitlines()))
+                    if events and events[0]["time"] > after_root:
+                        return float(next(event["time"] for event in events if event["event"].startswith(name)))
             time.sleep(0.3)
         raise TimeoutError(f"run {run} has had no {name}: {self.call(self.replicas[-1], f'/{run}')!r}")
 
@@ -104,8 +110,8 @@ class DistantFleet(Fleet):
 
         return list(_pool.map(begin, range(count)))
 
-    def end_scarcity(self) -> None:
-        self.start_offshoot("scarce", 0, f"host {self.engines_url} --tags scarce --engines 32 --scratch scratch")
+    def end_scarcity(self, engines: int = 32) -> None:
+        self.start_offshoot("scarce", 0, f"host {self.engines_url} --tags scarce --engines {engines} --scratch scratch")
 
     def lose_replica(self, runs: list[str], is_silent: bool) -> Figures:
         """A paused machine answers nothing, as a lost one does. A killed one frees its memory and process ids."""
@@ -215,6 +221,41 @@ def lose_host(fleet: DistantFleet, count: int) -> Figures:
     return {"new_root_s": waits}
 
 
+def _disturb_steady_runs(fleet: DistantFleet, count: int, disturb: Callable[[Machine, Machine], Machine]) -> Figures:
+    """All roots are on one host, and the engines on a third. `disturb` gives the host of the next roots."""
+    first, other = fleet.hosts
+    other.kill()
+    fleet.end_scarcity(4 * count)
+    gate = fleet.folder / "gate"
+    runs = fleet.open_runs(count, fleet.replicas, _STEADY, "command_finished", gate=gate)
+    before, began = fleet.requests(), time.time()
+    heir = disturb(first, other)
+    waits = list(_pool.map(lambda run: fleet.await_event(run, "command_started", [heir], after_root=began), runs))
+    requests, (wait, slowest) = fleet.requests() - before, max(zip(waits, runs, strict=True))
+    fleet.show_timeline(slowest, began, wait - began)
+    gate.touch()
+    for run in runs:
+        assert fleet.call(fleet.replicas[-1], f"/{run}/stdout?follow=true").split() == [b"%d" % it for it in range(400)]
+    return {"next_command_s": _spread(it - began for it in waits), "requests_per_run": round(requests / count)}
+
+
+def silent_host(fleet: DistantFleet, count: int) -> Figures:
+    def pause(lost: Machine, heir: Machine) -> Machine:
+        lost.signal(signal.SIGSTOP)
+        heir.boot()
+        return heir
+
+    return _disturb_steady_runs(fleet, count, pause)
+
+
+def killed_roots(fleet: DistantFleet, count: int) -> Figures:
+    def kill(host: Machine, _: Machine) -> Machine:
+        host.signal(signal.SIGKILL, b"run")
+        return host
+
+    return _disturb_steady_runs(fleet, count, kill)
+
+
 def lose_writer(fleet: DistantFleet, count: int) -> Figures:
     runs = fleet.open_runs(1, fleet.replicas[:1], _WRITING, "command_finished", objects=count)
     before = fleet.requests()
@@ -293,7 +334,8 @@ def _delay(port: int, server_port: int, seconds: float, folder: Path) -> None:
 
 
 def main() -> None:
-    all_cases = (lose_working, lose_waiting, lose_host, lose_writer, lose_busy, lose_database, lose_leader, start)
+    on_hosts = (lose_host, silent_host, killed_roots)
+    all_cases = (lose_working, lose_waiting, lose_writer, lose_busy, lose_database, lose_leader, start, *on_hosts)
     cases: dict[str, Callable[..., Any]] = {case.__name__.replace("_", "-"): case for case in all_cases}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=lambda text: Path(text).resolve())
@@ -312,7 +354,7 @@ def main() -> None:
         100_000,
         has_orchestrator=True,
         keeps_releases=False,
-        has_hosted_roots=options.case == "lose-host",
+        has_hosted_roots=cases[options.case] in on_hosts,
     )
     # A fresh store is slow at first.
     fleet.results(fleet.open_runs(30, fleet.replicas, _QUICK, "engine_requested"))

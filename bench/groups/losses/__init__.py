@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from groups.losses import served_root
+from groups.losses import served_root, silent_host
 from groups.losses.ordeal import undergo
 from groups.losses.shapes import SHAPES
 from harness.rows import Figure, Row, Samples, limit
@@ -54,4 +54,4 @@ def row(shape: str, fault: str) -> Row:
 
 
 GROUPS = {fault: [row(shape, fault) for shape in SHAPES] for fault in FAULTS}
-GROUPS["root-loss"].append(served_root.ROW)
+GROUPS["root-loss"] += [served_root.ROW, silent_host.ROW]

@@ -255,6 +255,7 @@ impl Ready {
             group,
             root_name: briefing.as_ref().and_then(|briefing| briefing.root_name),
             exited_roots: briefing.as_ref().map(|briefing| briefing.exited_roots.clone()).unwrap_or_default(),
+            silences: briefing.as_ref().map(|briefing| briefing.silences.clone()).unwrap_or_default(),
             term: briefing.and_then(|briefing| briefing.term),
             scratch: options.local.scratch.as_ref().map(|scratch| scratch.join(record.scratch_name(state))),
             past: PastFile::of(&record.sources.main, &options, &record.working_directory),

@@ -55,6 +55,8 @@ pub struct Succession {
     pub name: offshoot_fleet::RootName,
     /// The earlier roots that have exited, with all their own commands.
     pub exited: Vec<offshoot_fleet::RootName>,
+    /// It grants nothing beyond a lease after a pulse of this machine.
+    pub machine: Option<u64>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -136,6 +138,11 @@ impl Engine {
         }
     }
 
+    /// For a new root that holds its commands: the machine whose [last pulse](Input::LastPulse) would shorten that.
+    pub fn last_roots_machine(&self) -> Option<u64> {
+        self.coordinator.as_ref()?.last_roots_machine()
+    }
+
     /// Takes one input. Hand in all that are ready before polling.
     pub fn handle(&mut self, now: Time, input: Input) {
         self.now = self.now.max(now);
@@ -191,6 +198,7 @@ impl Engine {
             Input::UploadsChecked { id, are_there } => self.execution.on_uploads_checked(id, are_there),
             Input::Resident { bytes } => self.execution.note_resident(bytes),
             Input::RootGone => {}
+            Input::LastPulse(time) => self.coordinator().on_last_pulse(time),
             Input::Leave => self.execution.placement_mut().leave(),
             Input::LeaveWithin(length) => self.execution.on_notice(length),
             Input::ShortOfDisk => self.execution.placement_mut().report_short_of_disk(),
@@ -229,8 +237,8 @@ impl Engine {
                 self.stop_commands();
                 self.shut_down(None);
             }
-            Body::FromRoot(FromRoot::Reprieve { sent }) => {
-                self.actions.extend(self.grace.on_reprieve(self.now, sent).map(Action::LeaseUntil));
+            Body::FromRoot(FromRoot::Reprieve { sent, length }) => {
+                self.actions.extend(self.grace.on_reprieve(self.now, sent, length).map(Action::LeaseUntil));
             }
             Body::FromRoot(message) => self.execution.on_root_message(message),
             Body::ToRoot(message) => {

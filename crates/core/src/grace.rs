@@ -36,8 +36,8 @@ impl Grace {
     }
 
     /// Gives the lease's new end, unless the answer has come too late.
-    pub fn on_reprieve(&mut self, now: Time, sent: Time) -> Option<Time> {
+    pub fn on_reprieve(&mut self, now: Time, sent: Time, length: Time) -> Option<Time> {
         let counts = now < self.until() && Some(sent) <= self.asked_at;
-        counts.then(|| self.expiry.max(sent + self.lease)).inspect(|&expiry| self.expiry = expiry)
+        counts.then(|| self.expiry.max(sent + length.min(self.lease))).inspect(|&expiry| self.expiry = expiry)
     }
 }

@@ -13,6 +13,7 @@
 mod claim;
 mod driver;
 mod lineage;
+mod pulse;
 mod supervision;
 mod verdict;
 mod witness;
@@ -20,6 +21,7 @@ mod witness;
 pub use claim::{Claim, Tenure};
 pub use driver::{Change, Driver, Folder, Outlasted, Service, StartMode};
 pub use lineage::{BY_HAND, Bucket, Heir, Lineage, TAKEN_OVER};
+pub use pulse::{PULSE_LIFE, Pulse, Sightings, Silence};
 pub use supervision::supervise;
 pub use verdict::{Cause, Facts, Lack, NEVER_STARTED, Refusal, RootEnd, RootEnding};
 pub use witness::{SILENCE_MAX, Witness};

@@ -46,6 +46,8 @@ pub struct Briefing {
     /// As in [`offshoot_core::Succession`].
     pub root_name: Option<u64>,
     pub exited_roots: Vec<u64>,
+    /// The last root's machine may be among these.
+    pub silences: Vec<offshoot_custody::Silence>,
     /// If the run's state is in object storage.
     #[serde(rename = "turn")]
     pub term: Option<Term>,

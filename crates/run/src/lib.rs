@@ -14,6 +14,7 @@ mod outcome;
 pub mod project;
 mod record;
 pub mod repositories;
+pub mod pulses;
 pub mod residence;
 pub mod secret_history;
 pub mod secrets;

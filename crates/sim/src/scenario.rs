@@ -100,6 +100,8 @@ pub enum Plant {
     HastyQuiet,
     /// It waits only for the engines of the last root that it is asked about.
     QuietOfLastRoot,
+    /// A root is told that the last one's machine has been silent for longer than it has.
+    EarlyPulse,
 }
 
 #[derive(Clone, Debug)]

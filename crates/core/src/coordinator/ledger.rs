@@ -77,6 +77,7 @@ impl Coordinator {
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
                     Entry::Suspects { incarnation, roots } => self.orphans.suspects.replay(incarnation, roots),
+                    Entry::Machine { incarnation, machine } => self.orphans.suspects.replay_machine(incarnation, machine),
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
                     Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
                     Entry::Spent(token) => _ = self.dormancy.remove(token),
@@ -143,7 +144,7 @@ impl Coordinator {
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
             let head = head.chain(self.images.entries()).chain(self.ledger.request.map(Some).map(Entry::Request));
-            let head = head.chain(self.dormancy.tokens().map(Entry::Token)).chain(self.orphans.suspects.entry());
+            let head = head.chain(self.dormancy.tokens().map(Entry::Token)).chain(self.orphans.suspects.entries());
             let records =
                 [vec![Record::in_memory(encode(head))], self.once.records(), execution.checkpoints().records()]
                     .concat();

@@ -1,6 +1,6 @@
 //! Follows the engines that were sent away with commands, until each says that those are gone or its lease has ended.
 //! Their former parents hold the next attempts until then. The engines of earlier roots are waited out, unless the
-//! orchestrator says first that they are quiet.
+//! orchestrator says first that they are quiet. The time for which the last root's machine has been silent counts.
 
 use super::suspects::Suspects;
 use super::{Coordinator, Directive, Stage};
@@ -119,6 +119,18 @@ impl Coordinator {
         }
     }
 
+    pub fn last_roots_machine(&self) -> Option<u64> {
+        self.orphans.suspects.machine()
+    }
+
+    pub fn on_last_pulse(&mut self, time: Time) {
+        if let (Some(_), Some(until), Some(lease)) =
+            (self.orphans.suspects.machine(), &mut self.orphans.earlier_until, self.orphans.journalled)
+        {
+            *until = time.saturating_add(lease).min(*until);
+        }
+    }
+
     /// No command of any earlier root is at work.
     pub(super) fn on_quiet(&mut self) {
         if self.orphans.earlier_until.take().is_some() {
@@ -129,9 +141,10 @@ impl Coordinator {
     }
 
     fn journal_suspects(&mut self) {
-        if let Some(entry) = self.orphans.suspects.entry().filter(|_| !self.is_over()) {
+        let entries = self.orphans.suspects.entries();
+        if !entries.is_empty() && !self.is_over() {
             let id = self.outbox.new_id();
-            self.journal(JournalOrder::Commit { id, record: encode([entry]), acks: Vec::new() });
+            self.journal(JournalOrder::Commit { id, record: encode(entries), acks: Vec::new() });
         }
     }
 
@@ -153,7 +166,7 @@ impl Coordinator {
             self.orphans.journalled = lease;
             let id = self.outbox.new_id();
             self.orphans.unsaved = Some((id, Vec::new()));
-            let record = encode([Entry::Orphans(lease)].into_iter().chain(self.orphans.suspects.entry()));
+            let record = encode([Entry::Orphans(lease)].into_iter().chain(self.orphans.suspects.entries()));
             self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
         }
     }

@@ -1,6 +1,6 @@
 //! Renews the lease of a drained engine, which has no parent any more, so that its commands get all of their grace.
 //!
-//! Their next attempts and `finally` wait for each renewal to run out, and a later root waits for one lease anyway. So an
+//! Their next attempts and `finally` wait for each renewal to run out, and none outlasts the root's own lease. So an
 //! engine that is cut off in its grace still stops before anything takes its place.
 
 use super::{Coordinator, LOG_DELIVERY_MAX};
@@ -19,7 +19,7 @@ impl Coordinator {
         let until = self.now + self.settings.lease;
         if is_in_grace && self.departing.contains(from.id) && self.orphans.prolong(from.id, until) {
             self.departing.insert(from.id, until);
-            self.tell(from, FromRoot::Reprieve { sent });
+            self.tell(from, FromRoot::Reprieve { sent, length: self.leases.grantable(self.now) });
         }
     }
 }

@@ -76,6 +76,8 @@ pub enum Input {
     },
     /// Its root has exited, so its lease ends now.
     RootGone,
+    /// For a root. Each pulse of [that machine](crate::Engine::last_roots_machine) which the last root can use began by then.
+    LastPulse(Time),
     /// The machine is going away: move everything off this engine. The root ignores it.
     Leave,
     /// The same, but its commands may first work for this long.

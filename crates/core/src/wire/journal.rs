@@ -30,6 +30,11 @@ pub(crate) enum Entry {
         incarnation: u32,
         roots: Vec<offshoot_fleet::RootName>,
     },
+    /// That incarnation had outwaited all earlier ones, and [kept to the pulses](crate::Succession::machine) of this machine.
+    Machine {
+        incarnation: u32,
+        machine: u64,
+    },
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
@@ -44,7 +49,7 @@ pub fn is_spending(record: &[u8]) -> bool {
 
 /// Whether a record only says how long the run's engines may outlive its root, and so covers no work.
 pub fn is_lease(record: &[u8]) -> bool {
-    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. })))
+    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. } | Entry::Machine { .. })))
 }
 
 /// What must stay of a record if the run goes back to before it. `None` if it can't, since a claimed command may have run.
@@ -53,7 +58,7 @@ pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
     for entry in decode(record) {
         match entry.ok()? {
             Entry::Claim(_) | Entry::Unfinished(..) => return None,
-            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) | Entry::Suspects { .. } => {}
+            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) | Entry::Suspects { .. } | Entry::Machine { .. } => {}
             lasting @ (Entry::Orphans(_) | Entry::Image { .. } | Entry::Spent(_) | Entry::Request(_)) => {
                 kept.push(lasting)
             }

@@ -738,9 +738,10 @@ pub(crate) enum FromRoot {
     Shed,
     /// These kinds of engine are wanted, and none is on its way.
     GpusShort(Vec<offshoot_graph::Needs>),
-    /// Answers [`ToRoot::Stopping`] with one more lease from then.
+    /// Answers [`ToRoot::Stopping`] with a lease of this length from then.
     Reprieve {
         sent: Time,
+        length: Time,
     },
     /// The run's state has no room for more spare copies.
     EnoughCopies,

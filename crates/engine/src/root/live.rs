@@ -178,6 +178,8 @@ impl Live {
         driver.read_hits_with(cache.chunks());
         let images = super::images::ImageFinder::new(runtime, &settings, launch.ignores_images);
         let ownership = Watch::new(root.store(), driver.clone(), settings.lease);
+        let state_url = root.place.to_string_lossy().into_owned();
+        let lookout = ownership.lookout(state_url, launch.bulletin.clone(), settings.lease);
         let setup = Setup {
             me,
             pid: std::process::id(),
@@ -211,9 +213,13 @@ impl Live {
                 incarnation: root.store.incarnation(),
                 name,
                 exited: launch.exited_roots,
+                machine: lookout.machine(),
             }),
         };
         let core = Engine::root(setup, run, offshoot_os::now())?;
+        if let Some(silence) = launch.silences.iter().find(|it| Some(it.last.machine) == core.last_roots_machine()) {
+            ownership.tell_of_silence(runtime, &lookout, *silence);
+        }
         if let Some(dependence) = core.dependence() {
             root.store.set_dependence(Box::new(move |sink, step| dependence.holds(sink, step)));
         }
@@ -260,12 +266,7 @@ impl Live {
         )
         .map_err(cannot("write in the state folder"))?;
         if root.store.can_be_taken_over() {
-            leases.runtime.spawn(ownership.clone().keep(
-                runtime.clone(),
-                core.leases(),
-                root.place.to_string_lossy().into(),
-                launch.bulletin,
-            ));
+            leases.runtime.spawn(ownership.clone().keep(runtime.clone(), core.leases(), lookout));
         }
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.

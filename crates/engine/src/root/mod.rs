@@ -161,6 +161,7 @@ pub struct Launch {
     /// As in a [briefing](offshoot_run::Briefing).
     pub root_name: Option<u64>,
     pub exited_roots: Vec<u64>,
+    pub silences: Vec<offshoot_run::pulses::Silence>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// Its caller can act on [`Finish::Return`].

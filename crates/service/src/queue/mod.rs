@@ -111,6 +111,7 @@ pub struct Queue {
     has_backlog: AtomicBool,
     starts: Semaphore,
     new_ids: new_ids::NewIds,
+    sightings: std::sync::Mutex<offshoot_custody::Sightings>,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
     opened_at: f64,
     /// Locked until the runs that an earlier service left have been looked over.
@@ -182,6 +183,7 @@ impl Queue {
             has_backlog: AtomicBool::new(false),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             new_ids: Default::default(),
+            sightings: Default::default(),
             opened_at: now(),
             adopting: Arc::default(),
         });

@@ -8,6 +8,7 @@ use super::{Queue, rows, supervisor};
 use crate::{Result, blocking};
 use offshoot_custody::{SILENCE_MAX, Witness};
 use offshoot_orchestrator::Releases;
+use offshoot_run::pulses;
 use offshoot_run::take_overs::Lookout;
 use parking_lot::Mutex;
 use std::collections::HashSet;
@@ -65,11 +66,13 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
     _ = std::fs::remove_file(bulletin_path(queue));
     let witness = beat(queue, Witness::default()).await?;
     let (news_of_store, store_answered_at) = watch::channel(Instant::now());
-    tokio::spawn(keep_probing_store(queue.clone(), news_of_store));
+    let lookout = Lookout::new(queue.options.shared_state().unwrap_or_default(), bulletin_path(queue));
+    tokio::spawn(keep_probing_store(lookout, news_of_store));
     tokio::spawn(keep_beating(queue.clone(), witness, store_answered_at));
     tokio::spawn(super::opening::keep_proving_key(queue.clone()));
     tokio::spawn(keep_reviewing_claims(queue.clone()));
     if queue.options.takes_runs() {
+        tokio::spawn(keep_sighting_pulses(queue.clone()));
         tokio::spawn(keep_taking_orphans(queue.clone()));
         tokio::spawn(super::root_quota::keep_helping(queue.clone()));
     }
@@ -114,18 +117,23 @@ pub fn bulletin_path(queue: &Queue) -> PathBuf {
 }
 
 /// The probe is a look for take-overs, which spares each root its own.
-async fn keep_probing_store(queue: Arc<Queue>, answered_at: watch::Sender<Instant>) {
-    let lookout = Arc::new(Mutex::new(Lookout::default()));
+async fn keep_probing_store(lookout: Lookout, answered_at: watch::Sender<Instant>) {
+    let lookout = Arc::new(Mutex::new(lookout));
     loop {
-        sleep(STORE_PROBE_PERIOD).await;
-        let (queue, lookout) = (queue.clone(), lookout.clone());
-        let look = move || {
-            let bulletin = lookout.lock().look(queue.options.shared_state().unwrap_or_default());
-            Ok(bulletin.map(|bulletin| _ = bulletin.write(&bulletin_path(&queue))))
-        };
-        if let Ok(Ok(())) = blocking(look).await {
+        let lookout = lookout.clone();
+        if let Ok(true) = blocking(move || Ok(lookout.lock().look().is_ok())).await {
             answered_at.send_replace(Instant::now());
         }
+        sleep(STORE_PROBE_PERIOD).await;
+    }
+}
+
+/// So that a new root can be told for how long the last one's machine has been silent.
+async fn keep_sighting_pulses(queue: Arc<Queue>) {
+    loop {
+        let queue = queue.clone();
+        _ = blocking(move || Ok(pulses::look(queue.options.shared_state().unwrap_or_default(), &queue.sightings))).await;
+        sleep(STORE_PROBE_PERIOD).await;
     }
 }
 

@@ -14,6 +14,10 @@ impl Queue {
         Assignment {
             root_name: None,
             exited_roots: Vec::new(),
+            silences: match mode {
+                StartMode::Begin => Vec::new(),
+                _ => self.sightings.lock().expect("no holder panics").silences(offshoot_os::now()),
+            },
             id: run.id.clone(),
             state: run.state.clone(),
             team: run.team.clone(),

@@ -42,6 +42,8 @@ pub struct Assignment {
     pub root_name: Option<u64>,
     #[serde(default)]
     pub exited_roots: Vec<u64>,
+    #[serde(default)]
+    pub silences: Vec<offshoot_custody::Silence>,
     /// If the state is in object storage.
     pub term: Option<Term>,
     /// The service's `--state`.
@@ -183,6 +185,7 @@ impl Assignment {
             request: self.request,
             root_name: self.root_name,
             exited_roots: self.exited_roots.clone(),
+            silences: self.silences.clone(),
             term: self.term.clone(),
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),

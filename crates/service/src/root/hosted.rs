@@ -18,6 +18,9 @@ pub struct Job {
     pub orchestrator_token: String,
     pub upload_max: u64,
     pub keep_for: Duration,
+    /// By the replica's clock, which the assignment's silences are on.
+    #[serde(default)]
+    pub sent_at: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -125,11 +125,12 @@ impl Keeper {
 
     async fn run(
         self: &Arc<Self>,
-        job: Job,
+        mut job: Job,
         path: PathBuf,
         listen: IpAddr,
         cancel: &Notify,
     ) -> Result<(Result<String>, Traces)> {
+        job.assignment.silences.iter_mut().for_each(|it| *it = it.received(job.sent_at, offshoot_os::now()));
         let assignment = &job.assignment;
         let (term, prefix) = (assignment.term.clone().zip(assignment.prefix.clone()))
             .ok_or_else(|| Error::Invalid("a host can't run a root whose state isn't in a bucket".into()))?;

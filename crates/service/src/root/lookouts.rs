@@ -50,18 +50,18 @@ impl Watch {
     fn start(prefix: &str, folder: &Path) -> Arc<Self> {
         let bulletin = folder.join(format!("take-overs-{}.json", &blake3::hash(prefix.as_bytes()).to_hex()[..16]));
         let (answers, answer) = watch::channel(Err(NO_ANSWER.into()));
-        tokio::spawn(keep_looking(prefix.into(), bulletin.clone(), answers));
+        tokio::spawn(keep_looking(Lookout::new(prefix, bulletin.clone()), answers));
         Arc::new(Self { bulletin, answer })
     }
 }
 
-async fn keep_looking(prefix: String, path: PathBuf, answers: watch::Sender<Result<Instant, String>>) {
-    let lookout = Arc::new(Mutex::new(Lookout::default()));
+async fn keep_looking(lookout: Lookout, answers: watch::Sender<Result<Instant, String>>) {
+    let lookout = Arc::new(Mutex::new(lookout));
     while !answers.is_closed() {
-        let (lookout, prefix, path) = (lookout.clone(), prefix.clone(), path.clone());
+        let lookout = lookout.clone();
         let look = move || {
-            let bulletin = lookout.lock().look(&prefix).map_err(|error| Error::Unavailable(error.to_string()))?;
-            bulletin.write(&path).map_err(Error::cannot("note what it has"))
+            let written = lookout.lock().look().map_err(|error| Error::Unavailable(error.to_string()))?;
+            written.map_err(Error::cannot("note what it has"))
         };
         _ = answers.send(blocking(look).await.map(|()| Instant::now()).map_err(|error| error.to_string()));
         sleep(LOOK_PERIOD).await;

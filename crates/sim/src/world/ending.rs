@@ -83,7 +83,9 @@ impl World<'_> {
             forecast,
             seed: scenario.seed,
         };
-        self.launch(self.root, |setup, now| Engine::root(setup, run, now))
+        self.launch(self.root, |setup, now| Engine::root(setup, run, now))?;
+        self.tell_of_silence();
+        Ok(())
     }
 
     pub(super) fn crash_root(&mut self, power_lost: bool) {

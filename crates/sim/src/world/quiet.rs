@@ -5,7 +5,7 @@ use super::machine::Task;
 use super::{Checked, World};
 use crate::check::{Check, Failure};
 use crate::scenario::Plant;
-use offshoot_core::{EngineId, Input, Succession};
+use offshoot_core::{EngineId, Input, Succession, Time};
 use offshoot_fleet::{Notice, RootName};
 
 #[derive(Default)]
@@ -13,6 +13,8 @@ pub struct Quiet {
     exited: Vec<RootName>,
     /// Those that the newest root asks about.
     asked: Option<Vec<RootName>>,
+    /// Each root has a machine of its own, with its name. This is when that gave its last pulse.
+    silent_since: std::collections::BTreeMap<u64, Time>,
 }
 
 impl World<'_> {
@@ -20,12 +22,28 @@ impl World<'_> {
     pub(super) fn succession(&mut self) -> Option<Succession> {
         let is_served = self.scenario.is_served && self.dice.percent(90);
         let (name, exited) = (self.incarnation, self.quiet.exited.clone());
-        is_served.then_some(Succession { incarnation: name as u32, name, exited })
+        let machine = (is_served && self.dice.percent(70)).then_some(name);
+        is_served.then_some(Succession { incarnation: name as u32, name, exited, machine })
+    }
+
+    /// Sometimes the machine has outlived its root.
+    pub(super) fn tell_of_silence(&mut self) {
+        let Some(root) = self.machines.get(&self.root) else { return };
+        let Some(machine) = root.core.last_roots_machine() else { return };
+        let mut since = self.quiet.silent_since[&machine] + root.skew;
+        if self.scenario.plant == Some(Plant::EarlyPulse) {
+            since = since.saturating_sub(self.scenario.settings.lease / 2);
+        }
+        if self.dice.percent(70) {
+            self.count("silences that count");
+            self.later(self.scenario.timing.control, self.root, Task::Input(Input::LastPulse(since)));
+        }
     }
 
     pub(super) fn note_roots_exit(&mut self) {
         self.quiet.asked = None;
-        if self.scenario.is_served && self.dice.percent(90) {
+        self.quiet.silent_since.insert(self.incarnation, self.now);
+        if self.scenario.is_served && self.dice.percent(80) {
             self.quiet.exited.push(self.incarnation);
         }
     }

@@ -248,6 +248,12 @@ impl Leases {
         self.book().children.adopt(engine, now);
     }
 
+    /// The longest lease that may be granted now.
+    pub(crate) fn grantable(&self, now: Time) -> Time {
+        let Terms { lease, limit, .. } = self.book().terms(now);
+        lease.min(limit.saturating_sub(now))
+    }
+
     /// What tells a child that has just been adopted so.
     pub(super) fn adoption(&self, now: Time, engine: EngineId) -> Lease {
         let book = self.book();

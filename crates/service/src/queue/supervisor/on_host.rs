@@ -24,7 +24,7 @@ impl Supervisor {
         self.spend_again().await;
         let orchestrator_token = queue.engines.token()?;
         let crate::ServeOptions { upload_max, keep_for, .. } = queue.options;
-        let job = Job { assignment, release, orchestrator_token, upload_max, keep_for };
+        let job = Job { assignment, release, orchestrator_token, upload_max, keep_for, sent_at: offshoot_os::now() };
         let watch = async {
             tether.send(job).await?;
             if let Some(ended) = self.unless_cancelled(await_end(&mut tether)).await {

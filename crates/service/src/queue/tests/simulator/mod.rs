@@ -3,6 +3,7 @@
 //! The rules of `offshoot_custody` and the queue's SQL are the real ones. Roots, folders and the bucket are models.
 //! `CUSTODY_SEEDS=FIRST..END` chooses other seeds.
 
+mod leases;
 mod promises;
 mod replica;
 mod root;
@@ -22,6 +23,9 @@ const FAULTS_TIME: Duration = Duration::from_secs(60);
 /// From then on, until the run has ended and no root is left.
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(120);
 const FAULT_MILLISECONDS_MAX: u64 = 14_000;
+/// From the loss of a machine to the next command. Seven of the requests are the model's looks during the silence.
+const TAKE_OVER_TIME_MAX: Duration = Duration::from_millis(11_200);
+const TAKE_OVER_REQUESTS_MAX: u32 = 1;
 
 async fn keep_striking(world: Rc<World>) {
     let gap = world.random.borrow_mut().u64(3000..30_000);
@@ -74,12 +78,17 @@ async fn back_up_and_restore(world: Rc<World>) {
     world.restores.update(|count| count + 1);
 }
 
-fn play(world: &Rc<World>) {
-    let db: &dyn Db = &**world;
+fn submit(world: &World) {
+    let db: &dyn Db = world;
     for table in ["submissions", "belongings", "runs", "replicas"] {
         db.execute(&format!("DELETE FROM {table}"), &[]).unwrap();
     }
     rows::insert(db, super::new_run(RUN, "team"), 1).unwrap();
+}
+
+fn play(world: &Rc<World>) {
+    let db: &dyn Db = &**world;
+    submit(world);
     if !world.one_in(4) {
         world.tasks.spawn(&Rc::default(), back_up_and_restore(world.clone()));
     }
@@ -95,13 +104,45 @@ fn play(world: &Rc<World>) {
     });
 }
 
+/// The only fault is that the root's machine stops for good.
+fn lose_a_machine(world: &Rc<World>) {
+    if world.machines.len() == 1 {
+        return;
+    }
+    submit(world);
+    world.record.borrow_mut().steps_left = u32::MAX;
+    world.machines.iter().for_each(|machine| replica::start(world, machine, world.up_to(300)));
+    let (lost_at, striker) = (Duration::from_secs(5) + world.up_to(5000), world.clone());
+    world.tasks.spawn(&Rc::default(), async move {
+        striker.tasks.sleep(lost_at).await;
+        let machine = striker.machines.iter().find(|machine| machine.live_root().is_some()).unwrap();
+        machine.kill_root();
+        machine.service.borrow().is_dead.set(true);
+        striker.requests.set(0);
+    });
+    world.tasks.run(|| {
+        assert!(world.tasks.now() <= lost_at + TAKE_OVER_TIME_MAX, "the silence was paid for twice");
+        world.roots.borrow().get(1).is_some_and(|root| root.commands_since.get().is_some())
+    });
+    assert!(world.requests.get() <= TAKE_OVER_REQUESTS_MAX, "a take-over made {} requests", world.requests.get());
+}
+
 #[test]
 fn every_run_ends_rightly() {
-    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or("0..1000".into());
+    try_seeds("0..1000", FAULTS_TIME, play);
+}
+
+#[test]
+fn a_lost_machine_costs_one_lease_and_few_requests() {
+    try_seeds("0..200", Duration::ZERO, lose_a_machine);
+}
+
+fn try_seeds(seeds: &str, calm_at: Duration, play: fn(&Rc<World>)) {
+    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or(seeds.into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (sqlite, mut failed) = (Rc::new(Sqlite::in_memory()), Vec::new());
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let world = World::new(sqlite.clone(), seed, FAULTS_TIME);
+        let world = World::new(sqlite.clone(), seed, calm_at);
         if catch_unwind(AssertUnwindSafe(|| play(&world))).is_err() {
             println!("That was seed {seed}:\n{}", world.story.borrow());
             world.tasks.run(|| true);

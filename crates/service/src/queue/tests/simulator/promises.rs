@@ -57,6 +57,15 @@ impl Promises {
         assert!(!has_ended || self.was_resumed_by_hand.get(), "a run that had ended got a root unasked");
     }
 
+    /// Promise 5, between roots.
+    pub fn check_leases(&self, world: &World) {
+        let roots = world.roots.borrow();
+        for (later, since) in roots.iter().filter_map(|root| Some((root, root.commands_since.get()?))) {
+            let mut earlier = roots.iter().filter(|root| root.incarnation < later.incarnation);
+            assert!(earlier.all(|root| root.granted_until.get() <= since), "two roots' commands overlap");
+        }
+    }
+
     pub fn check_ending(&self, world: &World, Outcome { status, message, .. }: &Outcome) {
         let is_right = match status {
             Status::Succeeded => world.record.borrow().has_succeeded,

@@ -1,5 +1,6 @@
 //! A replica, with the real heartbeats, claims and rules.
 
+use super::leases;
 use super::root::{self, Root};
 use super::tasks::{Process, unless};
 use super::world::{Disk, Machine, Notes, RUN, World};
@@ -8,7 +9,7 @@ use crate::queue::database::Db;
 use crate::queue::rows::{self, Row};
 use crate::queue::{GLANCE_TIME_MAX, replicas, shares};
 use offshoot_core::Outcome;
-use offshoot_custody::{Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, StartMode, Witness};
+use offshoot_custody::{Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, Sightings, StartMode, Witness};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ struct Replica {
     machine: Rc<Machine>,
     process: Rc<Process>,
     name: String,
+    sightings: Rc<RefCell<Sightings>>,
     /// The term of its latest supervisor, and whether that has ended.
     supervised: RefCell<Option<(String, Rc<Cell<bool>>)>>,
 }
@@ -31,9 +33,11 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, delay: Duration) {
     machine.service.replace(process.clone()).is_dead.set(true);
     let name = format!("{} since {:?}", machine.name, world.tasks.now());
     let replica =
-        Rc::new(Replica { world: world.clone(), machine: machine.clone(), process, name, supervised: None.into() });
+        Rc::new(Replica { world: world.clone(), machine: machine.clone(), process, name, sightings: Rc::default(), supervised: None.into() });
     world.tasks.spawn(&replica.process, replica.clone().keep_claiming());
     world.tasks.spawn(&replica.process, replica.clone().keep_recalling_cancels());
+    world.tasks.spawn(&replica.process, leases::keep_pulsing(world.clone(), machine.clone()));
+    world.tasks.spawn(&replica.process, leases::keep_sighting(world.clone(), machine.clone(), replica.sightings.clone()));
 }
 
 impl Replica {
@@ -74,12 +78,13 @@ impl Replica {
 
     fn supervise(&self, row: Row) {
         let (world, machine, has_ended) = (self.world.clone(), self.machine.clone(), Rc::new(Cell::new(false)));
+        let sightings = self.sightings.clone();
         let earlier = self.supervised.replace(Some((row.term.clone(), has_ended.clone())));
         self.world.tasks.spawn(&self.process, async move {
             world.tasks.until(|| earlier.as_ref().is_none_or(|(_, has_ended)| has_ended.get())).await;
             world.tell(format!("{} supervises {}, first {}", machine.name, row.term, row.first_term));
             let supervisor =
-                Supervisor { began_at: world.tasks.now(), world, machine, row, has_ended: has_ended.clone() };
+                Supervisor { began_at: world.tasks.now(), world, machine, sightings, row, has_ended: has_ended.clone() };
             offshoot_custody::supervise(supervisor, Service { has_replicas: true, resumes_max: 100 }, false).await;
             has_ended.set(true);
         });
@@ -89,6 +94,7 @@ impl Replica {
 struct Supervisor {
     world: Rc<World>,
     machine: Rc<Machine>,
+    sightings: Rc<RefCell<Sightings>>,
     row: Row,
     began_at: Duration,
     has_ended: Rc<Cell<bool>>,
@@ -275,7 +281,8 @@ impl Driver for Supervisor {
         if self.machine.live_root().is_some() {
             return RootEnd::Unstarted("cannot lock the run's folder".into(), None);
         }
-        let root = root::start(&self.world, &self.machine, self.row.term.clone(), mode);
+        let silences = self.sightings.borrow().silences(self.machine.now(&self.world));
+        let root = root::start(&self.world, &self.machine, self.row.term.clone(), mode, Some(silences));
         RootEnd::Exited(self.watch(root, is_ending).await)
     }
 

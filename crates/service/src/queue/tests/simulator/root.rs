@@ -1,9 +1,10 @@
 //! A model of a root, which takes the run by the real rules for terms.
 
+use super::leases;
 use super::tasks::Process;
 use super::world::{Machine, Notes, World};
 use offshoot_core::{Outcome, Status};
-use offshoot_custody::{Cause, Lineage, Refusal, RootEnding, StartMode, TAKEN_OVER};
+use offshoot_custody::{Cause, Lineage, Refusal, RootEnding, Silence, StartMode, TAKEN_OVER};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,17 +15,20 @@ pub const OWN_FAILURE: &str = "its last step failed";
 pub struct Record {
     /// Each root's fence raises it.
     pub incarnation: u32,
-    steps_left: u32,
+    /// That incarnation had outwaited all earlier ones, and kept to this machine's pulses.
+    pub machine: Option<(u32, u64)>,
+    pub steps_left: u32,
     failures_left: u32,
     pub has_succeeded: bool,
 }
 
 impl Record {
     pub fn draw(random: &mut fastrand::Rng) -> Self {
-        Self { incarnation: 0, steps_left: random.u32(1..30), failures_left: random.u32(..4), has_succeeded: false }
+        Self { incarnation: 0, machine: None, steps_left: random.u32(1..30), failures_left: random.u32(..4), has_succeeded: false }
     }
 }
 
+#[derive(Default)]
 pub struct Root {
     pub term: String,
     pub process: Rc<Process>,
@@ -33,6 +37,10 @@ pub struct Root {
     has_ended: Cell<bool>,
     /// 0 until it has the run.
     pub incarnation: Cell<u32>,
+    pub last_roots_machine: Cell<Option<u64>>,
+    /// These two are the world's times.
+    pub commands_since: Cell<Option<Duration>>,
+    pub granted_until: Cell<Duration>,
 }
 
 struct Life {
@@ -45,10 +53,9 @@ struct Life {
 /// How a root ends that never has the run.
 struct Refused(Outcome, Option<Cause>, Option<Refusal>);
 
-pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: StartMode) -> Rc<Root> {
+pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: StartMode, silences: Option<Vec<Silence>>) -> Rc<Root> {
     world.tell(format!("{} starts a root in {term}: {:.50}", machine.name, format!("{mode:?}")));
-    let (process, is_cancelled, has_ended, incarnation) = Default::default();
-    let root = Rc::new(Root { term, process, started_at: world.tasks.now(), is_cancelled, has_ended, incarnation });
+    let root = Rc::new(Root { term, started_at: world.tasks.now(), ..Root::default() });
     world.roots.borrow_mut().push(root.clone());
     let mut disk = machine.disk.borrow_mut();
     (disk.root, disk.folder.exists, disk.folder.has_had_root) = (Some(root.clone()), true, true);
@@ -58,7 +65,10 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: Start
     world.tasks.spawn(&root.process, async move {
         let taken = if let StartMode::Begin = mode { life.create().await } else { life.take_over().await };
         match taken {
-            Ok(()) => life.run(mode).await,
+            Ok(()) => {
+                leases::begin(&life.world, &life.machine, &life.root, silences.as_deref()).await;
+                life.run(mode).await;
+            }
             Err(Refused(outcome, cause, refusal)) => {
                 let owes_finally = outcome.status != Status::Succeeded && life.machine.disk.borrow().is_interrupted();
                 life.save_ending(outcome, cause, refusal, owes_finally);
@@ -85,6 +95,7 @@ impl Life {
     async fn fence(&self, after: u32) -> bool {
         self.with_record(|record| {
             if record.incarnation == after {
+                self.root.last_roots_machine.set(record.machine.filter(|(by, _)| *by == after).map(|(_, it)| it));
                 record.incarnation += 1;
                 self.root.incarnation.set(record.incarnation);
                 self.world.tell(format!("the root in {} has the run", self.root.term));
@@ -151,7 +162,7 @@ impl Life {
             let commit = |record: &mut Record| {
                 (record.incarnation == self.root.incarnation.get()).then(|| ended.take().or_else(|| self.step(record)))
             };
-            match self.with_record(commit).await {
+            match self.world.ask_store_aside(&self.machine, || commit(&mut self.world.record.borrow_mut())).await {
                 Some(Some(outcome)) => break outcome,
                 Some(None) => {}
                 None => {

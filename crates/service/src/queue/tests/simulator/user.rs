@@ -23,7 +23,7 @@ pub async fn keep_asking(world: Rc<World>) {
             may_resume_by_hand = false;
             world.promises.was_resumed_by_hand.set(true);
             let elsewhere = Rc::new(Machine { name: "a laptop".into(), ..Machine::default() });
-            root::start(&world, &elsewhere, format!("{BY_HAND}-1"), StartMode::Resume);
+            root::start(&world, &elsewhere, format!("{BY_HAND}-1"), StartMode::Resume, None);
         } else if cancels && world.one_in(4) {
             cancel(&world, &machine, row).await;
         } else if row.is_resumable() && !world.one_in(3) {

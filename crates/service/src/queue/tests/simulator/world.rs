@@ -7,10 +7,10 @@ use crate::Result;
 use crate::queue::database::{self, Db, Sqlite};
 use crate::queue::rows::Row;
 use crate::queue::run_notes::Stage;
-use offshoot_custody::{Bucket, Folder, Lineage, RootEnding};
+use offshoot_custody::{Bucket, Folder, Lineage, Pulse, RootEnding};
 use serde_json::Value;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,6 +27,9 @@ pub struct World {
     sqlite: Rc<Sqlite>,
     pub restores: Cell<u32>,
     notes: RefCell<BTreeMap<String, Vec<u8>>>,
+    pub pulses: RefCell<BTreeSet<Pulse>>,
+    /// Those that are about the run, but not a working root's.
+    pub requests: Cell<u32>,
     pub cancel_note: RefCell<Option<Stage>>,
     pub record: RefCell<Record>,
     pub roots: RefCell<Vec<Rc<Root>>>,
@@ -36,6 +39,10 @@ pub struct World {
 #[derive(Default)]
 pub struct Machine {
     pub name: String,
+    pub number: u64,
+    /// How far its clock is ahead of the world's.
+    pub skew: Duration,
+    pub pulse: Cell<Option<Pulse>>,
     pub service: RefCell<Rc<Process>>,
     pub disk: RefCell<Disk>,
     pub without_store_until: Cell<Duration>,
@@ -70,7 +77,10 @@ impl Machine {
 impl World {
     pub fn new(sqlite: Rc<Sqlite>, seed: u64, calm_at: Duration) -> Rc<Self> {
         let mut random = fastrand::Rng::with_seed(seed);
-        let machine = |number| Rc::new(Machine { name: format!("machine {number}"), ..Machine::default() });
+        let machine = |number: u8| {
+            let skew = Duration::from_secs(fastrand::Rng::with_seed(seed + u64::from(number)).u64(..1000));
+            Rc::new(Machine { name: format!("machine {number}"), number: number.into(), skew, ..Machine::default() })
+        };
         Rc::new(Self {
             tasks: Tasks::default(),
             machines: (0..random.u8(1..=3)).map(machine).collect(),
@@ -81,6 +91,8 @@ impl World {
             sqlite,
             restores: Cell::new(0),
             notes: RefCell::default(),
+            pulses: RefCell::default(),
+            requests: Cell::new(0),
             cancel_note: RefCell::default(),
             roots: RefCell::default(),
             story: RefCell::default(),
@@ -103,7 +115,7 @@ impl World {
         self.machines[self.random.borrow_mut().usize(..self.machines.len())].clone()
     }
 
-    fn has_mishap(&self, one_in: u32) -> bool {
+    pub fn has_mishap(&self, one_in: u32) -> bool {
         self.tasks.now() < self.calm_at && self.one_in(one_in)
     }
 
@@ -113,6 +125,11 @@ impl World {
     }
 
     pub async fn ask_store<T>(&self, from: &Machine, request: impl FnOnce() -> T) -> T {
+        self.requests.update(|count| count + 1);
+        self.ask_store_aside(from, request).await
+    }
+
+    pub async fn ask_store_aside<T>(&self, from: &Machine, request: impl FnOnce() -> T) -> T {
         self.travel(&from.without_store_until, 40).await;
         let answer = request();
         self.travel(&from.without_store_until, 80).await;
