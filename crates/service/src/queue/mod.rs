@@ -1,6 +1,7 @@
 //! The durable queue. Its database is the only record of which runs exist, which have a place, and in whose care.
 
 mod admission;
+mod counts;
 mod database;
 mod default_tokens;
 mod earlier;
@@ -205,6 +206,7 @@ impl Queue {
             supervisor::start(&queue, row, Some(adoption.clone()));
         }
         tokio::spawn(queue.clone().keep_dispatching());
+        tokio::spawn(counts::keep_right(queue.clone()));
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
         tokio::spawn(parameters::keep_encrypted(queue.clone()));
@@ -257,7 +259,7 @@ impl Queue {
         let places = self.options.concurrency;
         let look = move |db: &dyn Db| {
             Ok(rows::is_any_queued_before(db, db.now()? - DISPATCH_PERIOD.as_secs_f64())?
-                && rows::count(db, RunStatus::Running)? < places)
+                && counts::total(db, RunStatus::Running)? < places)
         };
         self.is_shared() && self.database.read(look).await.unwrap_or(false)
     }
@@ -651,8 +653,8 @@ impl Queue {
     pub async fn render_metrics(&self) -> Result<String> {
         let count = |db: &dyn Db| {
             Ok([
-                rows::count(db, RunStatus::Queued)?,
-                rows::count(db, RunStatus::Running)?,
+                counts::total(db, RunStatus::Queued)?,
+                counts::total(db, RunStatus::Running)?,
                 expiry::count_unfetched(db)?,
                 replicas::count(db)?.max(1),
             ])

@@ -1,8 +1,8 @@
 //! Says why a queued run hasn't started.
 
-use super::database::{Db, values};
-use super::groups;
+use super::database::Db;
 use super::rows::Row;
+use super::{counts, groups};
 use crate::model::RunStatus;
 use crate::{Result, ServeOptions};
 use std::collections::HashMap;
@@ -13,8 +13,7 @@ pub fn explain(db: &dyn Db, rows: &mut [Row], options: &ServeOptions, is_disk_fu
     if queued.peek().is_none() {
         return Ok(());
     }
-    let sql = "SELECT team, count(*) FROM runs WHERE status = 'running' GROUP BY team";
-    let by_team = HashMap::<String, u32>::from_iter(db.tuples(sql, values![])?);
+    let by_team = counts::by_team(db, RunStatus::Running)?;
     let (running, mut firsts) = (by_team.values().sum::<u32>(), HashMap::new());
     for run in queued {
         let key = (run.team.clone(), run.group.clone());

@@ -1,8 +1,8 @@
 //! Holds a replica to its `--roots`, and has the others start at once what it has no room for.
 
-use super::database::{Db, values};
+use super::database::Db;
 use super::rows::{self, Row};
-use super::{Queue, shares};
+use super::{Queue, counts, shares};
 use crate::Result;
 use crate::model::RunStatus;
 use std::sync::Arc;
@@ -13,8 +13,7 @@ const HELP_WANTED: &str = "help-wanted";
 impl Queue {
     pub(super) fn room_for_roots(&self, db: &dyn Db) -> Result<u32> {
         let Some(roots) = self.options.roots else { return Ok(u32::MAX) };
-        let sql = "SELECT count(*) FROM runs WHERE status = 'running' AND replica = ?1";
-        Ok(roots.saturating_sub(db.column(sql, values![self.replica])?[0]))
+        Ok(roots.saturating_sub(counts::in_care_of(db, &self.replica)?))
     }
 
     /// Without asking the database.
@@ -33,10 +32,8 @@ impl Queue {
     /// Also says whether only its own quota stopped it.
     fn claim_within_quota(&self, db: &dyn Db) -> Result<(Vec<Row>, bool)> {
         let (options, room) = (&self.options, self.room_for_roots(db)?);
-        let running = if options.roots.is_some() { rows::count(db, RunStatus::Running)? } else { 0 };
-        let running_max = options.concurrency.min(running.saturating_add(room));
-        let claimed = shares::claim(db, &self.replica, running_max, |team| options.concurrency_of(team))?;
-        let is_full = claimed.len() == room as usize && running_max < options.concurrency;
+        let claimed = shares::claim(db, &self.replica, options.concurrency, room, |team| options.concurrency_of(team))?;
+        let is_full = claimed.len() == room as usize && counts::total(db, RunStatus::Running)? < options.concurrency;
         Ok((claimed, is_full))
     }
 }

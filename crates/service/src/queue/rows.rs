@@ -318,17 +318,18 @@ fn check_unused(db: &dyn Db, state_url: &str) -> Result {
     }
 }
 
-/// Gives a place to the oldest of a team's runs with the highest priority, among those that may start.
-pub fn claim(db: &dyn Db, replica: &str, team: &str) -> Result<Row> {
+/// Gives places to the oldest of a team's runs with the highest priority, among those that may start.
+pub fn claim(db: &dyn Db, replica: &str, team: &str, places: u32) -> Result<Vec<Row>> {
     let sql = format!(
         "UPDATE runs SET status = 'running', started_at = ?1, replica = ?2, turns = turns + 1, wake_at = NULL,
         turn = id || '-' || (turns + 1) || '-' || ?3, first_turn = id || '-' || (turns + 1) || '-' || ?3
-        WHERE number = (SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = ?4
-            AND {IS_FIRST} ORDER BY priority DESC, number LIMIT 1)
+        WHERE number IN (SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = ?4
+            AND {IS_FIRST} ORDER BY priority DESC, number LIMIT ?5)
         RETURNING *"
     );
-    let row = one(db, &sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team])?;
-    groups::supersede_older(db, &row).map(|()| row)
+    let mut rows = all(db, &sql, values![db.now()?, replica, random_hex(TERM_BYTES)?, team, places])?;
+    rows.sort_by_key(|row| (std::cmp::Reverse(row.run.priority), row.number));
+    rows.iter().try_for_each(|row| groups::supersede_older(db, row)).map(|()| rows)
 }
 
 /// It is in no living replica's care, and the replica `?1` may take it. One that can start its release goes first.
@@ -337,6 +338,9 @@ const IS_ORPHAN: &str = "status = 'running' AND CASE WHEN replica IN (SELECT id 
         WHERE instr(releases, ',' || runs.release || ',') > 0) = 1 END";
 
 pub fn count_orphans(db: &dyn Db, replica: &str) -> Result<u32> {
+    if !super::counts::has_orphans(db)? {
+        return Ok(0);
+    }
     Ok(db.column(&format!("SELECT count(*) FROM runs WHERE {IS_ORPHAN}"), values![replica])?[0])
 }
 

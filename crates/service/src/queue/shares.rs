@@ -1,67 +1,73 @@
 //! Shares the queue, and the places of running runs, fairly between teams.
 
-use super::database::Db;
+use super::counts;
+use super::database::{Db, values};
 use super::groups::IS_FIRST;
 use super::rows::{self, Row};
 use crate::model::RunStatus;
 use crate::{Error, Result};
-use std::collections::HashMap;
 
-/// A team with runs that wait.
+/// A team with runs that may start.
 struct Team {
     name: String,
-    waiting: u32,
-    oldest: i64,
-    last_started_at: f64,
+    startable: u32,
+    running: u32,
+    /// When it was last given a place: the turn within this claim, or else the time in microseconds, and its oldest run.
+    last_served: (u32, i64, i64),
+    given: u32,
 }
 
-fn waiting_teams(db: &dyn Db, counts_only_startable: bool) -> Result<Vec<Team>> {
-    let condition = if counts_only_startable { IS_FIRST } else { "TRUE" };
-    let sql = format!(
-        "SELECT team, count(*), min(number),
-            (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = candidate.team)
-        FROM runs AS candidate WHERE status = 'queued' AND {condition} GROUP BY team"
+/// It counts no more than `free` runs of each.
+fn waiting_teams(db: &dyn Db, free: u32) -> Result<Vec<(String, u32, Option<i64>, f64)>> {
+    let startable = format!(
+        "SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = counts.team AND {IS_FIRST} ORDER BY number"
     );
-    let read = |(name, waiting, oldest, last_started_at)| Team { name, waiting, oldest, last_started_at };
-    Ok(db.tuples(&sql, &[])?.into_iter().map(read).collect())
-}
-
-/// It takes a pass over all running runs, so it is empty unless some run waits.
-fn running_by_team(db: &dyn Db) -> Result<HashMap<String, u32>> {
-    let sql = "SELECT team, count(*) FROM runs
-        WHERE status = 'running' AND (SELECT min(team) FROM runs WHERE status = 'queued') IS NOT NULL GROUP BY team";
-    Ok(db.tuples(sql, &[])?.into_iter().collect())
+    let sql = format!(
+        "SELECT team, (SELECT count(*) FROM ({startable} LIMIT ?1) AS startable), ({startable} LIMIT 1),
+            (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = counts.team)
+        FROM run_counts AS counts WHERE status = 'queued' AND runs > 0 GROUP BY team"
+    );
+    db.tuples(&sql, values![free])
 }
 
 /// A full queue still takes runs from a team that has less than an equal share of it.
 pub fn check_room(db: &dyn Db, team: &str, queued_max: u32) -> Result {
-    let queued = rows::count(db, RunStatus::Queued)?;
-    if queued < queued_max {
-        return Ok(());
-    }
-    let teams = waiting_teams(db, false)?;
-    match teams.iter().find(|waiting| waiting.name == team) {
-        Some(team) if team.waiting >= queued_max / teams.len() as u32 => {
+    let teams = counts::by_team(db, RunStatus::Queued)?;
+    let queued: u32 = teams.values().sum();
+    match teams.get(team) {
+        Some(&own) if queued >= queued_max && own >= queued_max / teams.len() as u32 => {
             Err(Error::Busy(format!("the queue is full: {queued} runs are waiting")))
         }
         _ => Ok(()),
     }
 }
 
-/// Gives each free place to the team that has fewest, or else to the one that has gone longest without a new one.
-pub fn claim(db: &dyn Db, replica: &str, running_max: u32, limit_of: impl Fn(&str) -> u32) -> Result<Vec<Row>> {
-    let (running, mut claimed) = (running_by_team(db)?, Vec::new());
-    let free = running_max.saturating_sub(running.values().sum()) as usize;
-    let teams = if free > 0 { waiting_teams(db, true)? } else { Vec::new() };
-    let mut teams = Vec::from_iter(teams.into_iter().map(|it| (running.get(&it.name).copied().unwrap_or(0), it)));
-    while claimed.len() < free {
-        teams.retain(|(running, team)| team.waiting > 0 && *running < limit_of(&team.name));
-        let rank = |(running, team): &&mut (u32, Team)| (*running, (team.last_started_at * 1e6) as i64, team.oldest);
-        let Some((running, team)) = teams.iter_mut().min_by_key(rank) else { break };
-        let row = rows::claim(db, replica, &team.name)?;
-        (team.waiting, *running) = (team.waiting - 1, *running + 1);
-        team.last_started_at = row.run.started_at.unwrap_or_default();
-        claimed.push(row);
+/// Gives each free place to the team that has fewest, or else to the one that has gone longest without a new one. It gives no
+/// more than `room`, and each team's in one statement.
+pub fn claim(
+    db: &dyn Db,
+    replica: &str,
+    running_max: u32,
+    room: u32,
+    limit_of: impl Fn(&str) -> u32,
+) -> Result<Vec<Row>> {
+    let running = counts::by_team(db, RunStatus::Running)?;
+    let free = running_max.saturating_sub(running.values().sum()).min(room);
+    let team = |(name, startable, oldest, started_at): (String, _, Option<i64>, f64)| Team {
+        running: running.get(&name).copied().unwrap_or(0),
+        name,
+        startable,
+        last_served: (0, (started_at * 1e6) as i64, oldest.unwrap_or_default()),
+        given: 0,
+    };
+    let mut teams = Vec::from_iter(if free > 0 { waiting_teams(db, free)? } else { Vec::new() }.into_iter().map(team));
+    for turn in 1..=free {
+        let open = teams.iter_mut().filter(|it| it.given < it.startable && it.running + it.given < limit_of(&it.name));
+        let Some(team) = open.min_by_key(|it| (it.running + it.given, it.last_served)) else { break };
+        (team.given, team.last_served.0) = (team.given + 1, turn);
     }
-    Ok(claimed)
+    // So that their runs' times say the same to the next claim.
+    teams.sort_by_key(|team| team.last_served);
+    let sets = teams.iter().filter(|team| team.given > 0).map(|team| rows::claim(db, replica, &team.name, team.given));
+    Ok(sets.collect::<Result<Vec<_>>>()?.concat())
 }

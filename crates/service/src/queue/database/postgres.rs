@@ -20,7 +20,7 @@ use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, State
 const MIGRATIONS: [&str; 3] = [
     include_str!("schema/postgres-1.sql"),
     include_str!("schema/postgres-2.sql"),
-    include_str!("schema/postgres-3.sql"),
+    concat!(include_str!("schema/postgres-3.sql"), include_str!("schema/postgres-run-counts.sql")),
 ];
 /// The lock makes writers take turns, as in SQLite. Its number is `offshoot` in ASCII.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(8027216031693893492)";

@@ -16,7 +16,7 @@ const MIGRATIONS: [&str; 6] = [
     include_str!("schema/3.sql"),
     include_str!("schema/4.sql"),
     include_str!("schema/5.sql"),
-    include_str!("schema/6.sql"),
+    concat!(include_str!("schema/6.sql"), include_str!("schema/run-counts.sql")),
 ];
 const STATEMENTS_CACHED_MAX: usize = 96;
 const TRIGRAMS_MAX: usize = 64;

@@ -53,6 +53,8 @@ on_both!(
     each_of_many_lookups_gets_its_own_row_as_it_is_now,
     a_key_makes_one_run_however_many_ask_at_once,
     no_run_is_claimed_twice_and_no_limit_is_passed,
+    places_that_are_given_at_once_are_shared_as_those_given_in_turn,
+    the_counts_follow_every_change_and_are_mended_if_they_differ,
     a_term_that_has_ended_changes_nothing,
     an_operation_whose_answer_was_lost_can_be_repeated,
     an_outage_expires_nobody_who_comes_back,
@@ -87,7 +89,7 @@ fn add(db: &dyn Db, id: &str) -> Result {
 }
 
 fn claim_all(db: &dyn Db, replica: &str) -> Result<Vec<Row>> {
-    shares::claim(db, replica, 100, |_| 100)
+    shares::claim(db, replica, 100, 100, |_| 100)
 }
 
 fn add_running(db: &dyn Db, replica: &str, id: &str) -> Result<Row> {
@@ -199,13 +201,57 @@ async fn no_run_is_claimed_twice_and_no_limit_is_passed(both: Both<'_>) -> Resul
     assert!(matches!(both[1].write(|db| rows::insert(db, new_run("more", "x"), 60)).await, Err(Error::Busy(_))));
     let mut claimed = Vec::new();
     for places in 1..=12 {
-        let claim = move |db: &dyn Db| shares::claim(db, "any", places, |team| if team == "capped" { 2 } else { 100 });
+        let claim =
+            move |db: &dyn Db| shares::claim(db, "any", places, 100, |team| if team == "capped" { 2 } else { 100 });
         let (one, other) = tokio::try_join!(both[0].write(claim), both[1].write(claim))?;
         claimed.extend(one.into_iter().chain(other));
         assert_eq!(claimed.len(), places as usize);
     }
     assert_eq!(ids(&claimed).join(" "), "capped00 x00 y00 capped01 x01 y01 x02 y02 x03 y03 x04 y04");
     Ok(())
+}
+
+async fn places_that_are_given_at_once_are_shared_as_those_given_in_turn([database, _]: Both<'_>) -> Result {
+    let share = |db: &dyn Db| {
+        for (team, runs) in [("capped", 9), ("few", 1), ("x", 9), ("y", 9)] {
+            (0..runs).try_for_each(|n| rows::insert(db, new_run(&format!("{team}{n}"), team), 60).map(drop))?;
+        }
+        let claim = |room| shares::claim(db, "any", 13, room, |team| if team == "capped" { 2 } else { 100 });
+        assert_eq!(ids(&claim(10)?).join(" "), "few0 capped0 capped1 y0 y1 y2 x0 x1 x2 x3");
+        assert_eq!(ids(&claim(10)?).join(" "), "x4 y3 y4");
+        Ok(())
+    };
+    database.write(share).await
+}
+
+async fn the_counts_follow_every_change_and_are_mended_if_they_differ([database, _]: Both<'_>) -> Result {
+    use super::counts;
+    let follow = |db: &dyn Db| {
+        let expect = |queued: u32, running: u32, of_a: u32, has_orphans: bool| {
+            let totals = (counts::total(db, RunStatus::Queued)?, counts::total(db, RunStatus::Running)?);
+            assert_eq!((totals, counts::in_care_of(db, "a")?), ((queued, running), of_a));
+            assert_eq!((counts::has_orphans(db)?, counts::need_recount(db)?), (has_orphans, false));
+            Result::Ok(())
+        };
+        replicas::heartbeat(db, "a", db.now()?, &mut Witness::default())?;
+        let (ended, left) = (add_running(db, "a", "ended")?, add_running(db, "a", "left")?);
+        add(db, "queued").and_then(|()| expect(1, 2, 2, false))?;
+        rows::abandon(db, &left).and_then(|_| expect(1, 2, 1, true))?;
+        rows::finish(db, &ended, Status::Failed, "", None).and_then(|_| expect(1, 1, 0, true))?;
+        rows::resume(db, "ended", &[], 9).and_then(|_| expect(2, 1, 0, true))?;
+        replicas::take_orphans(db, "a", 9).and_then(|_| expect(2, 1, 1, false))?;
+        for table in ["belongings", "submissions", "runs"] {
+            db.execute(&format!("DELETE FROM {table} WHERE id = 'queued'"), &[])?;
+        }
+        expect(1, 1, 1, false)?;
+        for damage in ["UPDATE run_counts SET runs = runs * 2", "DELETE FROM run_counts"] {
+            db.execute(damage, &[])?;
+            assert!(counts::need_recount(db)?);
+            counts::recount(db).and_then(|()| expect(1, 1, 1, false))?;
+        }
+        Ok(())
+    };
+    database.write(follow).await
 }
 
 async fn a_term_that_has_ended_changes_nothing([a, b]: Both<'_>) -> Result {
@@ -382,7 +428,7 @@ async fn a_priority_counts_within_a_team_but_not_within_a_group([database, _]: B
         }
         rows::insert(db, NewRun { priority: -9, group: Some("g".into()), ..new_run("other", "y") }, 100)?;
         let mut order = Vec::new();
-        while let Some(row) = shares::claim(db, "a", 1, |_| 1)?.pop() {
+        while let Some(row) = shares::claim(db, "a", 1, 1, |_| 1)?.pop() {
             order.extend(rows::finish(db, &row, Status::Succeeded, "", None)?);
         }
         assert_eq!(ids(&order).join(" "), "high other first second plain low");
