@@ -303,7 +303,9 @@ fn served() -> Options {
 fn they_hold_when_roots_start_commands_once_earlier_engines_are_quiet() {
     let hazards = [Hazard::RootCrash, Hazard::PowerLoss, Hazard::Freeze, Hazard::Partition].into();
     let tally = assert_all_pass(0..SEEDS / 10, &Options { hazards, ..served() }, "# with this test's program");
-    for event in ["earlier roots found quiet", "inquiries after several roots", "silences that count", "commands thawed"] {
+    for event in
+        ["earlier roots found quiet", "inquiries after several roots", "silences that count", "commands thawed"]
+    {
         assert!(tally.contains_key(event), "no seed reached `{event}`");
     }
     assert_all_pass(0..SEEDS / 10, &Options { is_served: true, ..Options::default() }, "--served");

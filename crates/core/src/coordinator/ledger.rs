@@ -77,7 +77,9 @@ impl Coordinator {
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
                     Entry::Suspects { incarnation, roots } => self.orphans.suspects.replay(incarnation, roots),
-                    Entry::Machine { incarnation, machine } => self.orphans.suspects.replay_machine(incarnation, machine),
+                    Entry::Machine { incarnation, machine } => {
+                        self.orphans.suspects.replay_machine(incarnation, machine)
+                    }
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
                     Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
                     Entry::Spent(token) => _ = self.dormancy.remove(token),

@@ -47,7 +47,9 @@ impl Suspects {
     }
 
     pub fn entries(&self) -> Vec<Entry> {
-        let (Some(&Succession { incarnation, name, machine, .. }), Some(earlier)) = (self.succession.as_ref(), self.earlier()) else {
+        let (Some(&Succession { incarnation, name, machine, .. }), Some(earlier)) =
+            (self.succession.as_ref(), self.earlier())
+        else {
             return Vec::new();
         };
         let machine = machine.filter(|_| earlier.is_empty()).map(|machine| Entry::Machine { incarnation, machine });
@@ -62,7 +64,8 @@ mod tests {
     #[test]
     fn only_the_last_roots_word_counts_and_only_if_all_that_it_names_have_exited() {
         let asked = |incarnation, roots: &[RootName]| {
-            let mut suspects = Suspects::new(Some(Succession { incarnation: 4, name: 40, exited: vec![20, 30], machine: None }));
+            let mut suspects =
+                Suspects::new(Some(Succession { incarnation: 4, name: 40, exited: vec![20, 30], machine: None }));
             suspects.replay(incarnation, roots.into());
             (suspects.earlier().is_some(), !suspects.entries().is_empty())
         };
@@ -73,7 +76,8 @@ mod tests {
 
     #[test]
     fn a_machine_speaks_only_for_the_last_root_and_only_once_that_has_outwaited_the_others() {
-        let mut suspects = Suspects::new(Some(Succession { incarnation: 4, name: 40, exited: vec![30], machine: Some(9) }));
+        let mut suspects =
+            Suspects::new(Some(Succession { incarnation: 4, name: 40, exited: vec![30], machine: Some(9) }));
         suspects.replay_machine(2, 7);
         assert_eq!(suspects.machine(), None);
         suspects.replay(3, vec![30]);

@@ -49,7 +49,9 @@ pub fn is_spending(record: &[u8]) -> bool {
 
 /// Whether a record only says how long the run's engines may outlive its root, and so covers no work.
 pub fn is_lease(record: &[u8]) -> bool {
-    !record.is_empty() && decode(record).all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. } | Entry::Machine { .. })))
+    !record.is_empty()
+        && decode(record)
+            .all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. } | Entry::Machine { .. })))
 }
 
 /// What must stay of a record if the run goes back to before it. `None` if it can't, since a claimed command may have run.

@@ -89,7 +89,8 @@ impl Watch {
     /// For a successor. Its core waits for less than a lease if the store bears the silence out.
     pub fn tell_of_silence(&self, runtime: &Handle, lookout: &Lookout, silence: Silence) {
         let (driver, state) = (self.driver.clone(), lookout.state.clone());
-        runtime.spawn_blocking(move || driver.hand_in(pulses::confirm(prefix_of(&state), &silence).map(Input::LastPulse)));
+        runtime
+            .spawn_blocking(move || driver.hand_in(pulses::confirm(prefix_of(&state), &silence).map(Input::LastPulse)));
     }
 
     /// Returns when the core has ended. It makes sure four times in a lease, and the rest of one is for the answer. The

@@ -132,7 +132,8 @@ async fn keep_probing_store(lookout: Lookout, answered_at: watch::Sender<Instant
 async fn keep_sighting_pulses(queue: Arc<Queue>) {
     loop {
         let queue = queue.clone();
-        _ = blocking(move || Ok(pulses::look(queue.options.shared_state().unwrap_or_default(), &queue.sightings))).await;
+        _ = blocking(move || Ok(pulses::look(queue.options.shared_state().unwrap_or_default(), &queue.sightings)))
+            .await;
         sleep(STORE_PROBE_PERIOD).await;
     }
 }

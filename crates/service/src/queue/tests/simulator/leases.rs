@@ -66,7 +66,8 @@ pub async fn begin(world: &Rc<World>, machine: &Rc<Machine>, root: &Rc<Root>, si
         world.tasks.sleep(clear_at.saturating_sub(machine.now(&world))).await;
         let mut is_first = true;
         loop {
-            let sure_at = if has_pulses { machine.recent_pulse(&world, LEASE / 8).await.time } else { machine.now(&world) };
+            let sure_at =
+                if has_pulses { machine.recent_pulse(&world, LEASE / 8).await.time } else { machine.now(&world) };
             let look = |record: &mut Record| {
                 let is_own = record.incarnation == incarnation;
                 if is_own && has_pulses {

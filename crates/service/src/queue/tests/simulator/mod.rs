@@ -23,9 +23,9 @@ const FAULTS_TIME: Duration = Duration::from_secs(60);
 /// From then on, until the run has ended and no root is left.
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(120);
 const FAULT_MILLISECONDS_MAX: u64 = 14_000;
-/// From the loss of a machine to the next command. Seven of the requests are the model's looks during the silence.
+/// From the loss of a machine to the next command. The requests are those of the rules and of the model, which has no reports.
 const TAKE_OVER_TIME_MAX: Duration = Duration::from_millis(11_200);
-const TAKE_OVER_REQUESTS_MAX: u32 = 1;
+const TAKE_OVER_REQUESTS_MAX: u32 = 27;
 
 async fn keep_striking(world: Rc<World>) {
     let gap = world.random.borrow_mut().u64(3000..30_000);

@@ -9,7 +9,9 @@ use crate::queue::database::Db;
 use crate::queue::rows::{self, Row};
 use crate::queue::{GLANCE_TIME_MAX, replicas, shares};
 use offshoot_core::Outcome;
-use offshoot_custody::{Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, Sightings, StartMode, Witness};
+use offshoot_custody::{
+    Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, Sightings, StartMode, Witness,
+};
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
@@ -32,12 +34,20 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, delay: Duration) {
     let process = Rc::new(Process { paused_until: (world.tasks.now() + delay).into(), ..Process::default() });
     machine.service.replace(process.clone()).is_dead.set(true);
     let name = format!("{} since {:?}", machine.name, world.tasks.now());
-    let replica =
-        Rc::new(Replica { world: world.clone(), machine: machine.clone(), process, name, sightings: Rc::default(), supervised: None.into() });
+    let replica = Rc::new(Replica {
+        world: world.clone(),
+        machine: machine.clone(),
+        process,
+        name,
+        sightings: Rc::default(),
+        supervised: None.into(),
+    });
     world.tasks.spawn(&replica.process, replica.clone().keep_claiming());
     world.tasks.spawn(&replica.process, replica.clone().keep_recalling_cancels());
     world.tasks.spawn(&replica.process, leases::keep_pulsing(world.clone(), machine.clone()));
-    world.tasks.spawn(&replica.process, leases::keep_sighting(world.clone(), machine.clone(), replica.sightings.clone()));
+    world
+        .tasks
+        .spawn(&replica.process, leases::keep_sighting(world.clone(), machine.clone(), replica.sightings.clone()));
 }
 
 impl Replica {
@@ -47,7 +57,7 @@ impl Replica {
             let claim = |db: &dyn Db| {
                 replicas::heartbeat(db, name, db.now()?, &mut witness)?;
                 match db.column("SELECT status FROM runs", &[])?[0] {
-                    RunStatus::Queued => shares::claim(db, name, 1, |_| 1)?,
+                    RunStatus::Queued => shares::claim(db, name, 1, 1, |_| 1)?,
                     RunStatus::Running => replicas::take_orphans(db, name, 1)?,
                     _ => return Ok(None),
                 };
@@ -83,8 +93,14 @@ impl Replica {
         self.world.tasks.spawn(&self.process, async move {
             world.tasks.until(|| earlier.as_ref().is_none_or(|(_, has_ended)| has_ended.get())).await;
             world.tell(format!("{} supervises {}, first {}", machine.name, row.term, row.first_term));
-            let supervisor =
-                Supervisor { began_at: world.tasks.now(), world, machine, sightings, row, has_ended: has_ended.clone() };
+            let supervisor = Supervisor {
+                began_at: world.tasks.now(),
+                world,
+                machine,
+                sightings,
+                row,
+                has_ended: has_ended.clone(),
+            };
             offshoot_custody::supervise(supervisor, Service { has_replicas: true, resumes_max: 100 }, false).await;
             has_ended.set(true);
         });

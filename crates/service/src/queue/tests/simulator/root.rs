@@ -24,7 +24,13 @@ pub struct Record {
 
 impl Record {
     pub fn draw(random: &mut fastrand::Rng) -> Self {
-        Self { incarnation: 0, machine: None, steps_left: random.u32(1..30), failures_left: random.u32(..4), has_succeeded: false }
+        Self {
+            incarnation: 0,
+            machine: None,
+            steps_left: random.u32(1..30),
+            failures_left: random.u32(..4),
+            has_succeeded: false,
+        }
     }
 }
 
@@ -53,7 +59,13 @@ struct Life {
 /// How a root ends that never has the run.
 struct Refused(Outcome, Option<Cause>, Option<Refusal>);
 
-pub fn start(world: &Rc<World>, machine: &Rc<Machine>, term: String, mode: StartMode, silences: Option<Vec<Silence>>) -> Rc<Root> {
+pub fn start(
+    world: &Rc<World>,
+    machine: &Rc<Machine>,
+    term: String,
+    mode: StartMode,
+    silences: Option<Vec<Silence>>,
+) -> Rc<Root> {
     world.tell(format!("{} starts a root in {term}: {:.50}", machine.name, format!("{mode:?}")));
     let root = Rc::new(Root { term, started_at: world.tasks.now(), ..Root::default() });
     world.roots.borrow_mut().push(root.clone());
@@ -159,7 +171,7 @@ impl Life {
         let mut ended = if let StartMode::WindUp(outcome) = mode { Some(outcome) } else { None };
         let outcome = loop {
             self.world.tasks.sleep(self.world.up_to(1500)).await;
-            let commit = |record: &mut Record| {
+            let mut commit = |record: &mut Record| {
                 (record.incarnation == self.root.incarnation.get()).then(|| ended.take().or_else(|| self.step(record)))
             };
             match self.world.ask_store_aside(&self.machine, || commit(&mut self.world.record.borrow_mut())).await {
