@@ -6,6 +6,7 @@ use super::groups::IS_FIRST;
 use super::rows::{self, Row};
 use crate::model::RunStatus;
 use crate::{Error, Result};
+use std::collections::HashMap;
 
 /// A team with runs that may start.
 struct Team {
@@ -18,7 +19,7 @@ struct Team {
 }
 
 /// It counts no more than `free` runs of each.
-fn waiting_teams(db: &dyn Db, free: u32) -> Result<Vec<(String, u32, Option<i64>, f64)>> {
+fn waiting_teams(db: &dyn Db, free: u32, running: &HashMap<String, u32>) -> Result<Vec<Team>> {
     let startable = format!(
         "SELECT number FROM runs AS candidate WHERE status = 'queued' AND team = counts.team AND {IS_FIRST} ORDER BY number"
     );
@@ -27,7 +28,14 @@ fn waiting_teams(db: &dyn Db, free: u32) -> Result<Vec<(String, u32, Option<i64>
             (SELECT coalesce(max(started_at), 0.0) FROM runs WHERE team = counts.team)
         FROM run_counts AS counts WHERE status = 'queued' AND runs > 0 GROUP BY team"
     );
-    db.tuples(&sql, values![free])
+    let team = |(name, startable, oldest, started_at): (String, _, Option<i64>, f64)| Team {
+        running: running.get(&name).copied().unwrap_or(0),
+        name,
+        startable,
+        last_served: (0, (started_at * 1e6) as i64, oldest.unwrap_or_default()),
+        given: 0,
+    };
+    Ok(db.tuples(&sql, values![free])?.into_iter().map(team).collect())
 }
 
 /// A full queue still takes runs from a team that has less than an equal share of it.
@@ -53,14 +61,7 @@ pub fn claim(
 ) -> Result<Vec<Row>> {
     let running = counts::by_team(db, RunStatus::Running)?;
     let free = running_max.saturating_sub(running.values().sum()).min(room);
-    let team = |(name, startable, oldest, started_at): (String, _, Option<i64>, f64)| Team {
-        running: running.get(&name).copied().unwrap_or(0),
-        name,
-        startable,
-        last_served: (0, (started_at * 1e6) as i64, oldest.unwrap_or_default()),
-        given: 0,
-    };
-    let mut teams = Vec::from_iter(if free > 0 { waiting_teams(db, free)? } else { Vec::new() }.into_iter().map(team));
+    let mut teams = if free > 0 { waiting_teams(db, free, &running)? } else { Vec::new() };
     for turn in 1..=free {
         let open = teams.iter_mut().filter(|it| it.given < it.startable && it.running + it.given < limit_of(&it.name));
         let Some(team) = open.min_by_key(|it| (it.running + it.given, it.last_served)) else { break };
