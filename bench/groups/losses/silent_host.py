@@ -21,4 +21,6 @@ def measure(trial: Trial) -> Samples:
     return {WAIT: json.loads(printed.split(" ", 2)[2])["next_command_s"][-1]}
 
 
-ROW = Row("silent-host", "The host of 20 roots is paused while their pools run short commands", measure, [limit(WAIT, 12)])
+ROW = Row(
+    "silent-host", "The host of 20 roots is paused while their pools run short commands", measure, [limit(WAIT, 12)]
+)
