@@ -16,7 +16,7 @@ WAIT = "s to the next command"
 
 def measure(trial: Trial) -> Samples:
     require(all(map(shutil.which, ["weed", "postgres"])), "it needs the servers of .ci/tools on the PATH")
-    timing = [CHECKS / "isolate", "python3", "-B", CHECKS / "replicas/timing.py", trial.binary]
+    timing: list[str | Path] = [CHECKS / "isolate", "python3", "-B", CHECKS / "replicas/timing.py", trial.binary]
     printed = timed(trial, *timing, "silent-host", str(trial.scaled(RUNS, 2)))[1].decode()
     return {WAIT: json.loads(printed.split(" ", 2)[2])["next_command_s"][-1]}
 
