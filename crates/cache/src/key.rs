@@ -177,7 +177,7 @@ mod tests {
 
     #[test]
     fn a_preference_is_in_no_key() {
-        assert_eq!(json!(Needs { prefer: vec!["spot".into()], ..Needs::default() }), json!(Needs::default()));
+        assert_eq!(json!(Needs { prefer: ["spot".into()].into(), ..Needs::default() }), json!(Needs::default()));
     }
 
     #[test]

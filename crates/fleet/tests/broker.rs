@@ -372,7 +372,7 @@ fn a_machine_is_shunned_before_the_replacement_of_its_engine_is_asked_for() {
 }
 
 fn preferring_spot(id: u64) -> Want {
-    Want { needs: Needs { prefer: vec!["spot".into()], ..Needs::default() }, ..item(id, ROOT, id) }
+    Want { needs: Needs { prefer: ["spot".into()].into(), ..Needs::default() }, ..item(id, ROOT, id) }
 }
 
 fn tags_asked_for(decisions: &[Decision]) -> Vec<(u64, String)> {

@@ -23,10 +23,13 @@ pub struct Needs {
     pub gpu_thousandths: Option<u64>,
     /// Tags that are wanted but not needed, sorted. No key has them, so only [`with_preference`] serializes them.
     #[serde(skip)]
-    pub prefer: Vec<String>,
+    pub prefer: Box<[String]>,
+    /// Whether a pool gives it one item at a time, whatever its `slots`. Only that pool knows this.
+    #[serde(skip)]
+    pub has_one_slot: bool,
 }
 
-/// [`Needs`] before it is evaluated. But for `tags` and `prefer`, each may give an optional value.
+/// [`Needs`] before it is evaluated. But for `tags` and `prefer`, each may give an optional value, and `memory` a list.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NeedsExpr {
     pub tags: Option<Expr>,
@@ -108,7 +111,12 @@ impl Needs {
     pub fn to_ask_for(&self, is_preferring: bool) -> Self {
         let tags =
             std::collections::BTreeSet::from_iter(self.tags.iter().chain(self.prefer.iter().filter(|_| is_preferring)));
-        Self { tags: tags.into_iter().cloned().collect(), prefer: Vec::new(), ..self.clone() }
+        Self { tags: tags.into_iter().cloned().collect(), prefer: Box::default(), ..self.clone() }
+    }
+
+    /// As the keys of the cache and of `--reuse` have it. With enough memory, more changes no result.
+    pub fn keyed(self) -> Self {
+        Self { memory: None, ..self }
     }
 
     pub fn is_too_long(&self) -> bool {
@@ -130,6 +138,24 @@ fn first_given(value: &Value) -> Option<Value> {
 }
 
 impl NeedsExpr {
+    /// The most sizes in a `memory`.
+    pub const MEMORY_SIZES_MAX: usize = 16;
+
+    /// The sizes that follow the first, for commands that pass it. Any that is no larger than one before it is left out.
+    pub fn larger_memories(&self, eval: impl Fn(&Expr) -> Result<Value, EvalError>) -> Result<Vec<u64>, EvalError> {
+        let Some(Value::List(sizes)) = self.memory.as_ref().map(eval).transpose()? else { return Ok(Vec::new()) };
+        if sizes.len() > Self::MEMORY_SIZES_MAX {
+            return Err(EvalError::TooLarge(format!("`memory` has over {} sizes", Self::MEMORY_SIZES_MAX)));
+        }
+        let mut rising = Vec::new();
+        for size in sizes.iter() {
+            let size = size.at_least(0, "memory")?;
+            // 0 is no limit, so nothing is larger.
+            rising.extend(rising.last().is_none_or(|&last| (1..size).contains(&last)).then_some(size));
+        }
+        Ok(rising.into_iter().skip(1).collect())
+    }
+
     /// Has it ask for this system and processor, where it gives none and `condition` holds.
     pub fn default_to(&mut self, platform: &Platform, condition: &Expr) {
         for (need, default) in [(&mut self.os, &platform.os), (&mut self.arch, &platform.arch)] {
@@ -152,7 +178,7 @@ impl NeedsExpr {
         };
         let needs = Needs {
             tags: tags(&self.tags)?,
-            prefer: tags(&self.prefer)?,
+            prefer: tags(&self.prefer)?.into(),
             os: text(&self.os)?,
             arch: text(&self.arch)?.as_deref().map(architecture),
             image: text(&self.image)?,
@@ -161,7 +187,9 @@ impl NeedsExpr {
             disk: amount("disk", &self.disk)?,
             gpus: amount("gpus", &self.gpus)?,
             gpu_thousandths: amount("gpus", &self.gpu_thousandths)?,
+            has_one_slot: false,
         };
+        self.larger_memories(&eval)?;
         if needs.is_too_long() {
             let most = Needs::TEXT_BYTES_MAX;
             return Err(EvalError::TooLarge(format!("an engine's `tags`, `os`, `arch` and `image` pass {most} bytes")));

@@ -54,6 +54,9 @@ struct Arguments {
     /// The share of `live` commands that have `restart`
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     restarts: u64,
+    /// The share of commands that need more than the first size in their `memory`
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    outgrowing: u64,
     /// Let each of a seed's runs reuse the commands that those before it finished
     #[arg(long)]
     reuse: bool,
@@ -109,6 +112,7 @@ impl Arguments {
         options.recipe.checkpoint_percent = self.checkpoints;
         options.learning = if self.wrong_history { Learning::Nonsense } else { Learning::Nothing };
         options.recipe.restart_percent = self.restarts;
+        options.recipe.outgrowing_percent = self.outgrowing;
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;

@@ -31,6 +31,8 @@ pub struct Script {
     pub straggles_ms: u64,
     /// Whether it says `duplicate: true`.
     pub duplicate: bool,
+    /// It is killed, sooner or later, on an engine that has asked for less.
+    pub memory: u64,
     /// An output that must be there when it starts.
     pub needs: Option<String>,
     /// An output that is made from all of its `stdout`. Once that is acknowledged, it must never start again.
@@ -53,6 +55,7 @@ impl Script {
             ("works_ms", Some(self.works_ms).filter(|time| *time > 0)),
             ("straggles_ms", Some(self.straggles_ms).filter(|time| *time > 0)),
             ("duplicate", self.duplicate.then_some(1)),
+            ("memory", Some(self.memory).filter(|bytes| *bytes > 0)),
         ];
         let paths =
             [("needs", self.needs.clone()), ("saved_at", self.saved_at.clone()), ("follows", self.follows.clone())];
@@ -77,6 +80,7 @@ impl Script {
             works_ms: get("works_ms").unwrap_or(0),
             straggles_ms: get("straggles_ms").unwrap_or(0),
             duplicate: get("duplicate").is_some(),
+            memory: get("memory").unwrap_or(0),
             needs: text("needs").map(Into::into),
             saved_at: text("saved_at").map(Into::into),
             follows: text("follows").map(Into::into),

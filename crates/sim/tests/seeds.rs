@@ -90,6 +90,13 @@ fn they_hold_when_items_start_in_any_order() {
 }
 
 #[test]
+fn they_hold_when_commands_pass_their_memory() {
+    let mut options = Options::default();
+    options.recipe.outgrowing_percent = 30;
+    assert!(assert_all_pass(0..SEEDS / 4, &options, "--outgrowing 30").contains_key("commands out of memory"));
+}
+
+#[test]
 fn they_hold_when_runs_reuse_earlier_ones() {
     let options = Options { reuses: true, ..Options::default() };
     let tally = assert_all_pass(0..SEEDS / 4, &options, "--reuse");

@@ -391,6 +391,7 @@ impl Attempt {
                 CommandOutcome::Lost
                 | CommandOutcome::Killed
                 | CommandOutcome::OverLimit(_)
+                | CommandOutcome::OverMemory(_)
                 | CommandOutcome::OverRequest(_)
                 | CommandOutcome::Trouble(_),
             ) => result,

@@ -408,7 +408,7 @@ impl Process {
                 Report::Killed(breach) => {
                     *lock(&self.guard.last_breach) = Some(breach);
                     let is_of_request = matches!(breach, Breach::OverMemory(_));
-                    Err(if is_of_request { CommandOutcome::OverRequest } else { CommandOutcome::OverLimit }(breach.to_string()))
+                    Err(if is_of_request { CommandOutcome::OverMemory } else { CommandOutcome::OverLimit }(breach.to_string()))
                 }
                 Report::KilledByAnother => Err(CommandOutcome::Killed),
                 report => Ok(report),

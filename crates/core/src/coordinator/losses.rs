@@ -22,7 +22,15 @@ struct Count {
     engines: u32,
     /// How many of those had lapsed.
     lapses: u32,
+    /// How many sizes of its `memory` it has passed. Each counts once, though a new owner begins with the first again.
+    sizes: u8,
     last_at: Time,
+}
+
+impl Count {
+    fn total(&self) -> u32 {
+        self.engines - self.lapses + self.lapses / LAPSES_A_LOSS + u32::from(self.sizes)
+    }
 }
 
 #[derive(Default)]
@@ -50,6 +58,21 @@ impl Losses {
             self.alive_at.retain(|engine, _| members.contains_key(engine));
         }
         self.alive_at.entry(engine).or_insert(now);
+    }
+
+    /// Gives the run's end, if the subgraph may have no further attempt.
+    pub fn charge_sizes(
+        &mut self,
+        subgraph: &str,
+        path: &[u64],
+        sizes: u8,
+        now: Time,
+        attempts: u32,
+    ) -> Option<Outcome> {
+        let count = self.counts.entry(without_keys(path)).or_default();
+        (count.sizes, count.last_at) = (count.sizes.max(sizes), now);
+        let message = "it passed its engine's `memory`, and --attempts allows it no further engine";
+        (count.total() >= attempts).then(|| Outcome::of(subgraph, Status::OverLimit, message))
     }
 
     pub fn has_lapsed(&self, engine: EngineId) -> bool {
@@ -82,8 +105,9 @@ impl Coordinator {
             self.refund(engine);
         }
         for (subgraph, path) in subgraphs {
-            let Count { engines, lapses, .. } = self.losses.counts[&without_keys(&path)];
-            if engines - lapses + lapses / LAPSES_A_LOSS >= self.settings.attempts {
+            let count = &self.losses.counts[&without_keys(&path)];
+            if count.total() >= self.settings.attempts {
+                let engines = count.engines + u32::from(count.sizes);
                 let message =
                     format!("it lost {engines} engines, which is all that --attempts allows; the last: {reason}");
                 let status = if offshoot_graph::Lack::is_given_in(reason) { Status::OverLimit } else { Status::Failed };

@@ -293,6 +293,10 @@ impl Coordinator {
                 }
                 self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
             }
+            ToRoot::Outgrown { subgraph, path, sizes } => {
+                let ending = self.losses.charge_sizes(&subgraph, &path, sizes, self.now, self.settings.attempts);
+                ending.into_iter().for_each(|outcome| self.end_run(outcome));
+            }
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
             ToRoot::Claim { .. } if self.is_winding_up() || self.is_given_back(from.id) => {}

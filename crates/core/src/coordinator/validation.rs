@@ -41,6 +41,7 @@ impl Coordinator {
             }
             ToRoot::Unwant { .. }
             | ToRoot::Moved { .. }
+            | ToRoot::Outgrown { .. }
             | ToRoot::Working(_)
             | ToRoot::Reached { .. }
             | ToRoot::Unfreeze { .. }

@@ -8,6 +8,7 @@ mod repeating;
 mod thawing;
 
 use super::evaluator::Evaluator;
+use super::outgrowing;
 use super::recovery::Going;
 use super::remembering::{InputDigests, Memento};
 use super::{NodeId, State};
@@ -203,11 +204,12 @@ impl Execution {
         spec.has_gpus = self.needs_around(id).and_then(|needs| needs.gpus) > Some(0);
         spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
         if let Some(request) = &mut spec.cache_request {
-            (request.name, request.needs) = (self.node_name(id), self.needs_around(id));
+            (request.name, request.needs) =
+                (self.node_name(id), self.needs_around(id).map(offshoot_graph::Needs::keyed));
         } else if spec.same_path || !spec.cache_folders.is_empty() {
             // Items may have one label.
             let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
-            spec.step = Some((name, self.needs_around(id)).into());
+            spec.step = Some((name, self.needs_around(id).map(offshoot_graph::Needs::keyed)).into());
         }
         spec.hidden = self.secrets.values();
         let places: Vec<Bytes> = command.secret_values(&mut spec).map(|place| place.clone()).collect();
@@ -418,11 +420,14 @@ impl Execution {
 
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
         self.count_work(id, false);
+        let is_outgrown = matches!(outcome, CommandOutcome::OverMemory(_)) && outgrowing::has_larger_size(self, id);
         let (predates_blocks, run) = (self.predates_blocks(id), self.command(id));
         let reason = match outcome {
             CommandOutcome::TimedOut(_) => Some(TIMED_OUT.into()),
+            _ if is_outgrown => Some("it passed its engine's `memory`, and runs again with the next size".into()),
             CommandOutcome::Failed(why)
             | CommandOutcome::OverLimit(why)
+            | CommandOutcome::OverMemory(why)
             | CommandOutcome::OverRequest(why)
             | CommandOutcome::Trouble(why) => Some(why.clone()),
             _ => None,
@@ -433,8 +438,10 @@ impl Execution {
             CommandOutcome::Rejected(code) | CommandOutcome::TimedOut(code) => (CommandEnding::Failed, Some(code)),
             CommandOutcome::Lost if run.is_interrupted => (CommandEnding::Stopped, None),
             CommandOutcome::Lost | CommandOutcome::Killed => (CommandEnding::Lost, None),
+            CommandOutcome::OverMemory(_) if is_outgrown => (CommandEnding::Lost, None),
             CommandOutcome::Failed(_)
             | CommandOutcome::OverLimit(_)
+            | CommandOutcome::OverMemory(_)
             | CommandOutcome::OverRequest(_)
             | CommandOutcome::Trouble(_) => (CommandEnding::Failed, None),
         };
@@ -987,7 +994,10 @@ impl Execution {
             CommandOutcome::Lost | CommandOutcome::Killed => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
             CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
-            CommandOutcome::OverRequest(why) => {
+            CommandOutcome::OverMemory(_) if outgrowing::has_larger_size(self, id) => {
+                return outgrowing::report(self, id);
+            }
+            CommandOutcome::OverMemory(why) | CommandOutcome::OverRequest(why) => {
                 return self.fail(Outcome {
                     recurs: true,
                     ..super::node::outcome(&self.node_name(id), Fault::OverLimit(why))

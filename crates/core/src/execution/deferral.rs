@@ -8,7 +8,7 @@ use offshoot_treatment::Fault;
 
 impl Execution {
     /// The node and the scopes around it on this engine, innermost first.
-    fn enclosing(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+    pub(super) fn enclosing(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
         let outer = self.ancestry(self.nodes[id].frame).filter_map(|frame| match self.frames[frame].parent {
             Parent::Scope { node, .. } | Parent::Item { node, .. } => Some(node),
             Parent::Run(_) | Parent::Guest(_) => None,

@@ -22,6 +22,10 @@ impl Evaluator {
         Ok(self.one(expr)?.at_least(least, what)?)
     }
 
+    pub fn larger_memories(&self, needs: &NeedsExpr) -> Result<Vec<u64>, Fault> {
+        Ok(needs.larger_memories(|expr| eval(expr, &self.variables, self.value_bytes_max))?)
+    }
+
     pub fn needs(&self, needs: &NeedsExpr) -> Result<Needs, Fault> {
         Ok(needs.evaluate(|expr| eval(expr, &self.variables, self.value_bytes_max))?)
     }

@@ -3,6 +3,7 @@
 use super::agenda::Deferred;
 use super::each::ranking;
 use super::named_pools::{claim_of, pool_name};
+use super::outgrowing;
 use super::queueing::has_input;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
@@ -50,6 +51,7 @@ impl Execution {
         let is_on_engine = matches!(placed.node.op, Op::Scope { place: Place::Engine(_), .. });
         Subgraph {
             urgency,
+            enlarged_memory: outgrowing::enlarged_memory(self, id),
             name: self.node_name(id),
             path: self.node_path(id),
             items: self.item_numbers(id),
@@ -305,6 +307,7 @@ impl Execution {
             }
             ToOwner::Failures { path, count } => self.pass_failures(id, path, count),
             ToOwner::Failed(outcome) => self.fail_frame(node.frame, *outcome),
+            ToOwner::Outgrown => outgrowing::enlarge(self, id, hand_off),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::TurnOver { length, round_trip } => self.placement.on_turn_over(hand_off, length, round_trip),
             ToOwner::GivenBack => self.placement.on_given_back(hand_off),

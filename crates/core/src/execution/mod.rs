@@ -36,6 +36,7 @@ mod named_pools;
 mod names;
 mod node;
 mod notice;
+mod outgrowing;
 mod provenance;
 mod queueing;
 mod recovery;

@@ -66,6 +66,8 @@ pub(super) struct Node {
     pub losses: u8,
     /// How many attempts in a row the root has lost early by standing still.
     pub lapses: u8,
+    /// How many sizes of its `memory` a hand-off has found too small.
+    pub sizes_passed: u8,
     /// Once it has finished, what failed in it.
     pub uncaught: Uncaught,
     /// If it is a command that has finished before these inputs. It is done once it has passed over their rest.
@@ -150,6 +152,7 @@ impl Execution {
             failures: 0,
             losses: 0,
             lapses: 0,
+            sizes_passed: 0,
             uncaught: Uncaught::default(),
             owed_inputs: Vec::new(),
             done: false,

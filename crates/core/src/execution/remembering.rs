@@ -163,7 +163,7 @@ impl Execution {
         let Op::Command(command) = &self.nodes[id].step().node.op else { unreachable!("it is a command") };
         let subject = (command.is_cached() || command.may_be_reused()).then(|| Subject {
             step: self.step_id(id),
-            identity: identity(spec, &self.needs_around(id), self.secrets.values()),
+            identity: identity(spec, &self.needs_around(id).map(Needs::keyed), self.secrets.values()),
             awaited: self.body_provenance(id).noted(),
             cached_on: command.is_cached().then(offshoot_graph::platform),
             programs: spec.host_programs(),

@@ -65,6 +65,7 @@ impl Execution {
         args: Vec<Value>,
         values: &Evaluator,
     ) -> Result<(), Fault> {
+        super::outgrowing::refuse_once(self, id, place)?;
         if self.wait_if_dry(id, body) {
             self.nodes[id].charge_for_sending();
             self.nodes[id].state = State::Scope(Box::new(Scope::new(body, args)));

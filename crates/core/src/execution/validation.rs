@@ -116,6 +116,9 @@ impl Execution {
                 let (_, step) = territory().step(&token.place)?;
                 require(matches!(step.node.op, Op::Command(_)), "a token of a step that is no command")
             }
+            ToOwner::Outgrown => {
+                require(!super::outgrowing::sizes_left(self, id).is_empty(), "a call for memory that it may not have")
+            }
             ToOwner::Failed(outcome) => require(outcome.status == crate::Status::Failed, "a failure that isn't one"),
             ToOwner::Displaced | ToOwner::Retry | ToOwner::TurnOver { .. } | ToOwner::GivenBack => Ok(()),
             ToOwner::Succeeded | ToOwner::Stalled | ToOwner::Withdrawn | ToOwner::Stopped => Ok(()),

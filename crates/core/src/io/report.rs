@@ -123,6 +123,8 @@ pub enum MoveReason {
     Retry,
     /// Its engine is slow or silent, and a second attempt has succeeded first.
     Straggler,
+    /// A command passed its `memory`, which has a larger size.
+    Memory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -162,11 +162,14 @@ impl Placement {
     }
 
     fn share_slot(&mut self, id: PoolId, hand_off: HandOffId) {
-        let members = self.pools[id].members_for(&self.hand_offs[hand_off].pool_needs);
-        let members = members.filter(|(_, member)| member.suits(&self.hand_offs[hand_off]));
-        if let Some((&engine, _)) = members.min_by_key(|(_, member)| member.lanes.len()) {
-            let lane = self.outbox.new_id();
-            self.enter_lane(id, hand_off, engine, lane);
+        let (pool, user) = (&self.pools[id], &self.hand_offs[hand_off]);
+        let members = pool.staying().filter(|(_, member)| pool.could_share(member, user) && member.suits(user));
+        match members.min_by_key(|(_, member)| (member.needs.has_one_slot, member.lanes.len())) {
+            Some((&engine, _)) => {
+                let lane = self.outbox.new_id();
+                self.enter_lane(id, hand_off, engine, lane);
+            }
+            None => self.insist_on_larger(id, hand_off),
         }
     }
 

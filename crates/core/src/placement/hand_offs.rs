@@ -26,6 +26,8 @@ pub(crate) struct Subgraph {
     pub items: Vec<u64>,
     /// If its item was started for the length of its chain.
     pub urgency: Option<super::Urgency>,
+    /// In place of the `memory` that its home asks for, once it has passed that.
+    pub enlarged_memory: Option<u64>,
     /// Only for its events.
     pub origin: Arc<Origin>,
     /// Whether it holds a `once` command, which a restart must not cut short.
@@ -141,7 +143,7 @@ impl Placement {
     pub(super) fn add_hand_off(&mut self, subgraph: Subgraph, home: Home, site: Site) -> HandOffId {
         let move_reason = MoveReason::Drain;
         let pool_needs = if let Home::Pool(pool) = home { self.latest_needs(pool) } else { Needs::default() };
-        self.hand_offs.insert(HandOff {
+        let id = self.hand_offs.insert(HandOff {
             subgraph,
             home,
             site,
@@ -167,7 +169,9 @@ impl Placement {
             second: None,
             understudy: None,
             losses: 0,
-        })
+        });
+        self.follow_enlarged_memory(id);
+        id
     }
 
     /// Ends the attempt, if there is one, and looks for another delegate.
@@ -208,10 +212,11 @@ impl Placement {
             child.into_iter().for_each(|child| child.may_hold |= !child.is_silent);
         }
         self.end_attempt(id);
+        self.forget_enlarged(id);
         self.hand_offs.remove(id);
     }
 
-    fn drop_requests(&mut self, id: HandOffId) {
+    pub(super) fn drop_requests(&mut self, id: HandOffId) {
         self.hand_offs[id].want.take().into_iter().for_each(|want| self.unwant(want));
         self.cancel_move(id);
     }
@@ -219,8 +224,9 @@ impl Placement {
     /// Asks the root for an engine, in the name of a hand-off.
     pub(super) fn want(&mut self, hand_off: HandOffId, purpose: Purpose, mut needs: Needs, optional: bool) -> u64 {
         if self.hand_offs[hand_off].losses >= PREFERRING_LOSSES_MAX {
-            needs.prefer.clear();
+            needs.prefer = Box::default();
         }
+        needs.has_one_slot = false;
         let (id, parent) = (self.outbox.new_id(), self.outbox.me.id);
         self.wants.insert(id, purpose);
         let Subgraph { name: subgraph, items, path, nests, followers, .. } = self.hand_offs[hand_off].subgraph.clone();

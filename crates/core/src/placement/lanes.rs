@@ -92,7 +92,9 @@ impl Pool {
     fn wants_item(&self) -> bool {
         let (usage, lanes) = (&self.usage, self.lanes_in_use());
         let unstarted = self.waiting.len() + self.members.totals().queued;
-        usage.keeps_width && !self.is_mixed && lanes + unstarted < self.lanes_max().saturating_add(lanes * self.depth())
+        usage.keeps_width
+            && !self.is_mixed()
+            && lanes + unstarted < self.lanes_max().saturating_add(lanes * self.depth())
     }
 }
 
@@ -230,7 +232,7 @@ impl Placement {
     fn lane_for(&self, pool: &Pool, id: HandOffId) -> Option<(EngineId, u64)> {
         let items_of = |id: HandOffId| &self.hand_offs[id].subgraph.items;
         let hand_off = &self.hand_offs[id];
-        if pool.is_mixed
+        if pool.is_mixed()
             || self.is_early(id)
             || !self.shares_lane(id)
             || !hand_off.subgraph.may_queue

@@ -130,7 +130,11 @@ impl Members {
     }
 
     pub fn free_slots_of(&self, member: &Member) -> usize {
-        if self.takes_no_items(member) { 0 } else { self.slots.saturating_sub(member.lanes.len()) }
+        if self.takes_no_items(member) { 0 } else { self.slots_for(&member.needs).saturating_sub(member.lanes.len()) }
+    }
+
+    pub fn slots_for(&self, needs: &Needs) -> usize {
+        if needs.has_one_slot { 1 } else { self.slots }
     }
 
     /// Those that stay and have a free slot, the least busy first. Equals take turns.

@@ -41,7 +41,7 @@ pub(super) struct Request {
     made_at: Time,
     pub optional: bool,
     pub dormant: Option<RunnerId>,
-    needs: Needs,
+    pub needs: Needs,
     /// Those of the user that it was made for, by which the root ranks it.
     items: Vec<u64>,
     path: Path,
@@ -93,8 +93,12 @@ pub(super) struct Pool {
     pub reserve_wants: Vec<(EngineId, Request)>,
     /// Those that wait for a slot.
     pub understudies: Vec<HandOffId>,
-    /// Whether its items have had different needs. Each still gets an engine of just its kind.
-    pub is_mixed: bool,
+    /// Whether the program has given its items different needs.
+    has_varied_needs: bool,
+    /// The users that have passed their `memory`.
+    pub enlarged: BTreeSet<HandOffId>,
+    /// One of those, whose engine is asked for before any other.
+    pub insisting: Option<HandOffId>,
     /// Queued items that have been asked back, with no answer yet.
     pub recalled: BTreeSet<HandOffId>,
     /// Whether it has had a command that may be duplicated.
@@ -125,6 +129,11 @@ impl Request {
 }
 
 impl Pool {
+    /// Whether its users need different engines. Each still gets one of just its kind.
+    pub(super) fn is_mixed(&self) -> bool {
+        self.has_varied_needs || !self.enlarged.is_empty()
+    }
+
     pub(super) fn staying(&self) -> impl Iterator<Item = (&EngineId, &Member)> {
         self.members.iter().filter(|(_, member)| member.is_staying())
     }
@@ -163,7 +172,7 @@ impl Pool {
     }
 
     pub(super) fn fits(&self, member: &Member, needs: &Needs) -> bool {
-        !self.is_mixed || member.needs == *needs
+        !self.is_mixed() || member.needs == *needs
     }
 
     pub(super) fn members_for<'a>(&'a self, needs: &'a Needs) -> impl Iterator<Item = (&'a EngineId, &'a Member)> {
@@ -197,12 +206,12 @@ impl Placement {
         let is_same = |old: &PoolUse| (&old.step, old.lifetime) == (&usage.step, usage.lifetime);
         if let Some((id, pool)) = self.pools.iter_mut().find(|(_, pool)| is_same(&pool.usage)) {
             pool.claims.extend(usage.claim);
-            pool.is_mixed |= pool.usage.needs != usage.needs;
+            pool.has_varied_needs |= pool.usage.needs != usage.needs;
             (pool.usage, pool.items) = (PoolUse { width: pool.usage.width, ..usage }, pool.items + 1);
             pool.limit_members();
             return id;
         }
-        let (members, waiting, wants, is_mixed, turn_length, is_due, bad_members) = Default::default();
+        let (members, waiting, wants, has_varied_needs, turn_length, is_due, bad_members) = Default::default();
         let id = self.pools.insert(Pool {
             waiting_by_path: BTreeSet::new(),
             waiting_by_chain: None,
@@ -217,7 +226,9 @@ impl Placement {
             early: BTreeSet::new(),
             awaiting: BTreeMap::new(),
             wants,
-            is_mixed,
+            has_varied_needs,
+            enlarged: BTreeSet::new(),
+            insisting: None,
             items: 1,
             placed_at: self.now,
             turn_length,
@@ -444,7 +455,7 @@ impl Placement {
         if let Some(reunion) = self.next_reunion(pool) {
             return Some(reunion);
         }
-        if pool.waiting_by_chain.is_some() && !pool.is_mixed {
+        if pool.waiting_by_chain.is_some() && !pool.is_mixed() {
             return self.next_by_urgency(pool);
         }
         let is_provided_for = |(_, hand_off): &&(Vec<u64>, HandOffId)| {
@@ -499,7 +510,7 @@ impl Placement {
     fn grow_pool(&mut self, id: PoolId) {
         let (stranded, waiting) = (self.stranded(id), self.first_waiting(&self.pools[id]));
         let pool = &mut self.pools[id];
-        if pool.is_mixed {
+        if pool.is_mixed() {
             return self.grow_mixed_pool(id, stranded);
         }
         let queued = || pool.members.lanes().next_back().and_then(|(.., lane)| lane.get(1).copied());
@@ -543,13 +554,16 @@ impl Placement {
         let pool = &mut self.pools[id];
         let (size, slots) = (pool.usage.size, pool.usage.slots);
         let waiting = pool.waiting.iter().map(|&(_, hand_off)| hand_off);
+        pool.insisting.take_if(|&mut it| !waiting.clone().any(|other| other == it));
+        let waiting = pool.insisting.into_iter().chain(waiting.filter(|&it| Some(it) != pool.insisting));
         let items: Vec<_> = stranded.into_iter().chain(waiting).take(size.saturating_mul(slots)).collect();
         let mut unclaimed = std::mem::take(&mut pool.wants);
         let mut claimed = BTreeMap::<Needs, usize>::new();
         for hand_off in items {
             let (pool, needs) = (&self.pools[id], self.hand_offs[hand_off].pool_needs.clone());
             let free = pool.members_for(&needs).map(|(_, member)| pool.members.free_slots_of(member));
-            let coming = pool.wants.iter().filter(|request| request.needs == needs).map(|_| slots);
+            let coming =
+                pool.wants.iter().filter(|request| request.needs == needs).map(|_| pool.members.slots_for(&needs));
             let room = free.chain(coming).reduce(usize::saturating_add);
             let claims = claimed.entry(needs.clone()).or_default();
             *claims += 1;

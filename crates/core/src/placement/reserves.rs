@@ -101,7 +101,7 @@ impl Placement {
                 let lane = self.outbox.new_id();
                 self.enter_lane(id, second, engine, lane);
             } else if !self.is_doubted(self.first_of(second))
-                && !pool.is_mixed
+                && !pool.is_mixed()
                 && pool.wants.is_empty()
                 && pool.has_room_to_grow()
             {

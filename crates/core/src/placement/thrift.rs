@@ -131,7 +131,7 @@ impl Placement {
     /// Has the pool with the least to do for each engine give one up, once its items there have finished.
     fn balance(&mut self, kind: &Needs, until: Time) {
         let rivals =
-            || self.pools.iter().filter(|(_, pool)| pool.usage.needs.to_ask_for(false) == *kind && !pool.is_mixed);
+            || self.pools.iter().filter(|(_, pool)| pool.usage.needs.to_ask_for(false) == *kind && !pool.is_mixed());
         if let Some((id, pool)) = rivals().find(|(_, pool)| self.now < pool.thrift.yields_until) {
             if pool.members.values().any(|member| member.is_retiring) {
                 self.pools[id].thrift.yields_until = until;

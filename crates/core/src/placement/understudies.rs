@@ -150,6 +150,7 @@ impl Placement {
         self.acquit(id);
         self.hand_offs[id].second = None;
         self.end_attempt(id);
+        self.forget_enlarged(second);
         let lane = self.hand_offs.remove(second).expect("the understudy exists").lane;
         self.attempts.insert(attempt, id);
         let first = &mut self.hand_offs[id];

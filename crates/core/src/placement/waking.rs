@@ -111,7 +111,7 @@ impl Placement {
             let pool = &self.pools[id];
             let is_first =
                 pool.staying().next().is_none() && pool.wants.is_empty() && self.first_waiting(pool) == Some(item);
-            if !has_asked && !pool.is_mixed && self.make_room_for_runner(id) {
+            if !has_asked && !pool.is_mixed() && self.make_room_for_runner(id) {
                 let request = self.request(id, item, !is_first);
                 self.pools[id].wants.push(request);
             } else {

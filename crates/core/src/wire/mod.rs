@@ -328,6 +328,8 @@ pub(crate) struct Place {
     pub items: Vec<u64>,
     /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
+    /// The sizes that its `memory` has left.
+    pub larger_memories: Vec<u64>,
     /// Of the blocks that the graph and those around it have waited for.
     pub stamp: crate::checkpoints::Stamp,
     pub provenance: offshoot_graph::Provenance,
@@ -377,6 +379,8 @@ pub(crate) enum ToOwner {
     Displaced,
     /// Its one command has failed and has retries left. The delegate has dropped it.
     Retry,
+    /// A command in it has passed its `memory`, which has a larger size.
+    Outgrown,
     /// A command in it has failed this often, and the delegate tries it again. With 0, it no longer does.
     Failures {
         path: Path,
@@ -535,6 +539,12 @@ pub(crate) enum ToRoot {
         subgraph: String,
         from: EngineId,
         reason: MoveReason,
+    },
+    /// It has passed so many of the sizes in its `memory`, and is about to get the next.
+    Outgrown {
+        subgraph: String,
+        path: Path,
+        sizes: u8,
     },
     /// A command has got this far, so that engines can be asked for in time for what follows it.
     Reached {

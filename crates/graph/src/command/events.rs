@@ -92,6 +92,8 @@ pub enum CommandOutcome {
     Lost,
     /// Its own process died of a SIGKILL that the guard didn't send. The system doesn't tell who did.
     Killed,
-    /// As `OverLimit`, for the `memory` or the `disk` that the program has asked for. A `resume` would ask for the same.
+    /// As `OverLimit`, for the `disk` that the program has asked for. A `resume` would ask for the same.
     OverRequest(String),
+    /// The same for its `memory`, of which the program may have given a larger size.
+    OverMemory(String),
 }

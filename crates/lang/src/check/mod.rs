@@ -89,6 +89,9 @@ struct Checker<'a> {
     named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
     searches: Vec<(GraphId, Span)>,
+    /// The bodies of hand-offs, and the names of pools, whose `memory` has several sizes.
+    enlargeable: Vec<(GraphId, Span)>,
+    enlargeable_pools: Vec<crate::emit::Symbol>,
     /// The place of each `try`, by its body.
     tries: std::collections::HashMap<GraphId, Span>,
     assertions: assertions::Assertions,
@@ -134,6 +137,8 @@ pub fn check(
         context: Context::default(),
         named_blocks: Vec::new(),
         searches: Vec::new(),
+        enlargeable: Vec::new(),
+        enlargeable_pools: Vec::new(),
         tries: Default::default(),
         dropped: Default::default(),
         approvals: Default::default(),
@@ -152,6 +157,7 @@ pub fn check(
     checker.compile_treatments();
     checker.reject_endless_recursion();
     checker.reject_searches_with_effects();
+    checker.reject_enlarging_once();
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;
     if checker.diagnostics.is_empty() {

@@ -7,7 +7,7 @@ use super::drafts::node;
 use super::operand::Operand;
 use super::types::Ty;
 use crate::diagnostics::{Diagnostic, Span};
-use crate::emit::{Draft, Owner, Ports, walk};
+use crate::emit::{Draft, Owner, Ports, runs_once, walk};
 use crate::syntax::ast::{self, ExprKind};
 use offshoot_graph::{Expr, Needs, NeedsExpr, Node, Op, Place, Value};
 use std::collections::BTreeSet;
@@ -21,8 +21,56 @@ impl Checker<'_> {
         }
         // If the place is wrong, the rest is still checked, as if it stayed here.
         let found = if let ExprKind::Call(call) = &place.kind { self.place(call) } else { self.named_pool(place) };
-        let place = found.map(|found| (found, place.span));
-        self.stage(moved, Piped { place, ..piped })
+        let (enlarging, earlier) = (found.clone().filter(|it| self.has_larger_memory(it)), self.draft.nodes.len());
+        let result = self.stage(moved, Piped { place: found.map(|found| (found, place.span)), ..piped });
+        let bodies = self.draft.nodes.iter().skip(earlier).filter_map(|node| match &node.op {
+            Op::Scope { body, place: own } if enlarging.as_ref() == Some(own) => Some((*body, place.span)),
+            _ => None,
+        });
+        self.enlargeable.extend(bodies);
+        result
+    }
+
+    /// Whether its `memory` is known to have several sizes.
+    fn has_larger_memory(&self, place: &Place) -> bool {
+        match place {
+            Place::Pool { named: Some(Expr::Var(name)), .. } => self.enlargeable_pools.contains(name),
+            Place::Engine(needs) | Place::Pool { needs, .. } => has_several_sizes(needs),
+            Place::Here | Place::Root | Place::Deferred => false,
+        }
+    }
+
+    /// Once every graph is closed. The engine refuses those whose sizes are known only when the program runs.
+    pub fn reject_enlarging_once(&mut self) {
+        for (body, span) in std::mem::take(&mut self.enlargeable) {
+            if self.builder.reaches(body, runs_once) {
+                let title = "with several sizes in `memory`, this can't hold a `once` or `live` command";
+                let help = "to move to a larger engine it would have to start again: give it one size";
+                self.report(Diagnostic::at(span, title).help(help));
+            }
+        }
+    }
+
+    /// One size or several, as a list.
+    fn memory(&mut self, given: Option<Given>) -> Option<Option<Expr>> {
+        let Some(mut given) = given else { return Some(None) };
+        let span = given.span;
+        self.check_arguments(std::slice::from_mut(&mut given));
+        if !matches!(&given.source, Source::Known(Some(operand)) if matches!(operand.ty(), Ty::List(_))) {
+            return Some(self.setting(Some(given), &Ty::Int)?.map(|size| Expr::List(vec![size])));
+        }
+        let list = self.setting(Some(given), &Ty::list(Ty::Int))??;
+        let Some(sizes) = written_sizes(&list) else { return Some(Some(list)) };
+        let known = Vec::from_iter(sizes.iter().flatten());
+        if !(1..=NeedsExpr::MEMORY_SIZES_MAX).contains(&sizes.len()) {
+            return self
+                .fail(Diagnostic::at(span, format!("`memory` takes 1 to {} sizes", NeedsExpr::MEMORY_SIZES_MAX)));
+        } else if sizes.len() > 1 && !(known.is_sorted_by(|one, next| one < next) && known.iter().all(|&&it| it > 0)) {
+            let error =
+                Diagnostic::at(span, "each size in `memory` must be above 0, and larger than the one before it");
+            return self.fail(error.help("as in `memory: [4GiB, 16GiB]`"));
+        }
+        Some(Some(list))
     }
 
     fn require_names(&mut self, call: &ast::Call, names: &[&str]) -> Option<()> {
@@ -36,14 +84,14 @@ impl Checker<'_> {
         if &*call.name.text == "engine" {
             self.require_names(call, &NEEDS)?;
             let needs = self.assign_fixed(call, None, NEEDS, 0, 0)?;
-            return Some(Place::Engine(with_plain_image(self.needs(needs)?)));
+            return Some(Place::Engine(as_written(self.needs(needs)?)));
         }
         if !self.context.in_each {
             let help = "other steps share a pool by its name: `let workers = pool(...)`, and then `on workers`";
             return self.fail(Diagnostic::at(call.name.span, "`on pool` works only inside `each`").help(help));
         }
         let (needs, size, slots, shrinking) = self.pool_settings(call)?;
-        Some(Place::Pool { needs: with_plain_image(needs), size, slots, shrinking: shrinking.into(), named: None })
+        Some(Place::Pool { needs: as_written(needs), size, slots, shrinking: shrinking.into(), named: None })
     }
 
     /// Its needs, size and slots, and its optional `min` and `idle`.
@@ -82,7 +130,7 @@ impl Checker<'_> {
     ) -> Option<NeedsExpr> {
         let [tags, prefer] = [tags, prefer].map(|given| self.setting(given, &Ty::list(Ty::String)));
         let (os, image) = (self.setting(os, &Ty::String), self.setting(image, &Ty::Option(Ty::String.into())));
-        let [cpus, memory, disk] = [cpus, memory, disk].map(|amount| self.setting(amount, &Ty::Int));
+        let (cpus, memory, disk) = (self.setting(cpus, &Ty::Int), self.memory(memory), self.setting(disk, &Ty::Int));
         let arch = self.setting(arch, &Ty::String);
         let (gpus, gpu_thousandths) = self.gpus(gpus)?;
         Some(NeedsExpr {
@@ -138,8 +186,26 @@ impl Checker<'_> {
     }
 }
 
-/// Takes an image that is surely given out of its option, so that it is shown as it was written.
-fn with_plain_image(mut needs: NeedsExpr) -> Box<NeedsExpr> {
+/// Unless their number is known only when the program runs. So may any of them be.
+fn written_sizes(list: &Expr) -> Option<Vec<Option<i64>>> {
+    let known = |size: &Expr| if let Expr::Const(size) = size { Some(size.as_int()) } else { None };
+    match list {
+        Expr::List(sizes) => Some(sizes.iter().map(known).collect()),
+        Expr::Const(Value::List(sizes)) => Some(sizes.iter().map(|size| Some(size.as_int())).collect()),
+        _ => None,
+    }
+}
+
+pub fn has_several_sizes(needs: &NeedsExpr) -> bool {
+    needs.memory.as_ref().and_then(written_sizes).is_some_and(|sizes| sizes.len() > 1)
+}
+
+/// Takes an image that is surely given out of its option, and a single size out of its list.
+fn as_written(mut needs: NeedsExpr) -> Box<NeedsExpr> {
+    needs.memory = needs.memory.and_then(|memory| match memory {
+        Expr::List(mut sizes) if sizes.len() == 1 => sizes.pop(),
+        sizes => Some(sizes),
+    });
     needs.image = needs.image.and_then(|image| match image {
         Expr::List(mut given) => given.pop(),
         Expr::Const(given) => given.as_slice().first().cloned().map(Expr::Const),

@@ -14,11 +14,10 @@ pub const USES: &str = "a pool can only follow `on`, or be given to a treatment 
 fn settings_type() -> Ty {
     let optional = |ty: Ty| Ty::Option(ty.into());
     let texts = ["image", "os", "wanted_arch"].map(|name| (name.into(), optional(Ty::String)));
-    let amounts =
-        ["cpus", "disk", "gpus", "memory", "wanted_min", "wanted_share"].map(|name| (name.into(), optional(Ty::Int)));
+    let amounts = ["cpus", "disk", "gpus", "wanted_min", "wanted_share"].map(|name| (name.into(), optional(Ty::Int)));
     let rest = [("size".into(), Ty::Int), ("slots".into(), Ty::Int), ("tags".into(), Ty::list(Ty::String))];
-    let prefer = [("wanted_tags".into(), Ty::list(Ty::String))];
-    Ty::record([&texts[..], &amounts, &rest, &prefer, &[("wanted_idle".into(), optional(Ty::Duration))]].concat())
+    let lists = [("memory".into(), Ty::list(Ty::Int)), ("wanted_tags".into(), Ty::list(Ty::String))];
+    Ty::record([&texts[..], &amounts, &rest, &lists, &[("wanted_idle".into(), optional(Ty::Duration))]].concat())
 }
 
 impl Checker<'_> {
@@ -33,20 +32,19 @@ impl Checker<'_> {
     }
 
     fn declare_pool(&mut self, call: &ast::Call) -> Option<Operand> {
-        let (
-            NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer },
-            size,
-            slots,
-            [min, idle],
-        ) = self.pool_settings(call)?;
-        let [cpus, disk, gpus, memory, os] = [cpus, disk, gpus, memory, os].map(|it| Expr::List(Vec::from_iter(it)));
-        let optional = [cpus, disk, gpus, image.unwrap_or(Expr::List(Vec::new())), memory, os];
+        let (needs, size, slots, [min, idle]) = self.pool_settings(call)?;
+        let is_enlargeable = super::placement::has_several_sizes(&needs);
+        let NeedsExpr { tags, os, cpus, memory, disk, gpus, image, arch, gpu_thousandths, prefer } = needs;
+        let [cpus, disk, gpus, os] = [cpus, disk, gpus, os].map(|it| Expr::List(Vec::from_iter(it)));
+        let [image, memory] = [image, memory].map(|it| it.unwrap_or(Expr::List(Vec::new())));
+        let optional = [cpus, disk, gpus, image, memory, os];
         let settings = optional.into_iter().chain([size, slots, tags.unwrap_or(Expr::List(Vec::new()))]);
         let settings =
             settings.chain([Expr::List(Vec::from_iter(arch)), idle, min, Expr::List(Vec::from_iter(gpu_thousandths))]);
         let settings = settings.chain([prefer.unwrap_or(Expr::List(Vec::new()))]);
         let name = self.builder.symbol(None);
         self.draft.values.push((name, Expr::Const(Value::Int(name.into()))));
+        self.enlargeable_pools.extend(is_enlargeable.then_some(name));
         Some(self.pool(name, Expr::Record(settings.collect())))
     }
 

@@ -233,6 +233,7 @@ fn constant(expr: &Expr) -> String {
         Expr::Const(Value::Int(number)) => number.to_string(),
         Expr::Const(Value::Float(number)) => number.to_string(),
         Expr::Const(text @ Value::String(_)) => format!("{:?}", text.to_text()),
+        Expr::Const(Value::List(items)) => constant(&Expr::List(items.iter().cloned().map(Expr::Const).collect())),
         Expr::List(items) => format!("[{}]", items.iter().map(constant).collect::<Vec<_>>().join(", ")),
         _ => "?".into(),
     }

@@ -135,6 +135,8 @@ pub struct Record {
     /// Whether anything has happened that can destroy a running command.
     pub destruction: bool,
     pub engines_lost: u32,
+    /// How often a command has been killed for its `memory`.
+    pub sizes_passed: u32,
     /// Whether the disk has refused or lost a page.
     pub disk_failed: bool,
     pub disk_was_full: bool,
@@ -159,7 +161,8 @@ pub fn ending(
     disk: &Disk,
     age: Duration,
 ) -> Result<(), Failure> {
-    let has_lost_too_many = weather.attempts.is_some_and(|attempts| record.engines_lost >= attempts);
+    let has_lost_too_many =
+        weather.attempts.is_some_and(|attempts| record.engines_lost + record.sizes_passed >= attempts);
     let explained = match outcome.status {
         Status::Succeeded => true,
         Status::Cancelled => record.cancelled,
@@ -172,6 +175,7 @@ pub fn ending(
                 outcome,
             );
         }
+        Status::OverLimit if record.sizes_passed > 0 && outcome.message.contains("--attempts") => has_lost_too_many,
         Status::OverLimit => {
             let mut wires = scenario.program.graphs.iter().flat_map(|graph| &graph.wires);
             let headers = if wires.any(|shape| *shape == Shape::Stream(Type::File)) { HEADERS_BYTES_MAX } else { 0 };

@@ -16,6 +16,7 @@ mod results;
 mod scope;
 mod searches;
 mod sharing;
+mod sizes;
 mod steps;
 
 use crate::dice::Dice;
@@ -104,6 +105,8 @@ pub struct Recipe {
     pub checkpoint_percent: u64,
     /// Of the `live` commands. With any, there are more of those.
     pub restart_percent: u64,
+    /// Of the commands, in a program that has no `once` or `live`: how many need more than their first `memory`.
+    pub outgrowing_percent: u64,
     /// Whether some commands look at what those that they wait for have done to the world outside.
     pub has_followers: bool,
     /// Whether those have an input, so that they can be reused.
@@ -121,6 +124,7 @@ impl Default for Recipe {
             cached_percent: 0,
             checkpoint_percent: 0,
             restart_percent: 0,
+            outgrowing_percent: 0,
             has_followers: false,
             feeds_followers: false,
         }
@@ -197,6 +201,7 @@ fn draw(seed: u64, recipe: &Recipe) -> Generated {
     generator.main();
     let text =
         checkpoints::add(&generator.generated.text, recipe.checkpoint_percent, &mut Dice::new(seed, "checkpoints"));
+    let text = sizes::add(&text, recipe.outgrowing_percent, &mut Dice::new(seed, "sizes"));
     let text = restarts::add(&text, recipe.restart_percent, &mut Dice::new(seed, "restarts"));
     Generated { text, ..generator.generated }
 }

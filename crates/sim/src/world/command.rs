@@ -69,6 +69,7 @@ pub struct Command {
     log_unsaved: bool,
     /// If so, it fails only where it would have passed, and gives all of its output.
     pub salvage: bool,
+    pub memory_max: Option<u64>,
     outcome: Option<CommandOutcome>,
 }
 
@@ -107,6 +108,7 @@ impl Command {
             logs_left: dice.one_of([0, 0, 1, 3]),
             log_unsaved: false,
             salvage: spec.salvage,
+            memory_max: spec.limits.memory,
             outcome: None,
         }
     }
@@ -146,6 +148,10 @@ impl Command {
     /// Whether it has a process, and that isn't frozen.
     pub fn is_running(&self) -> bool {
         self.hold.is_none() && self.outcome.is_none() && self.frozen_at.is_none()
+    }
+
+    pub fn lacks_memory(&self) -> bool {
+        self.memory_max.is_some_and(|most| most < self.process.script.memory)
     }
 
     pub fn is_rejected(&self) -> bool {
@@ -197,8 +203,9 @@ impl Command {
             events.push(CommandEvent::Log(Bytes::from_static(b"working\n")));
         }
         let drained = (0..2).all(|index| self.pending(index).is_empty()) && self.files.is_empty();
-        let over =
-            |outcome: &&CommandOutcome| drained || !(self.salvage || matches!(outcome, CommandOutcome::Accepted(_)));
+        let over = |outcome: &&CommandOutcome| {
+            drained || self.lacks_memory() || !(self.salvage || matches!(outcome, CommandOutcome::Accepted(_)))
+        };
         if let Some(outcome) = self.outcome.as_ref().filter(over).filter(|_| !self.log_unsaved) {
             events.push(CommandEvent::Finished(outcome.clone()));
         }
@@ -223,7 +230,7 @@ impl Command {
     }
 
     fn compute(&mut self, fails: bool, dice: &mut Dice, events: &mut Vec<CommandEvent>) -> bool {
-        if fails && !self.salvage && !self.lingers && dice.percent(10) {
+        if (fails && !self.salvage || self.lacks_memory()) && !self.lingers && dice.percent(10) {
             self.exit(true, events);
             return true;
         }
@@ -249,7 +256,10 @@ impl Command {
             self.inputs[input].closed = true;
             events.push(CommandEvent::Closed { input });
         }
-        if fails && !self.salvage {
+        if self.lacks_memory() {
+            self.outcome = Some(CommandOutcome::OverMemory("it passed its engine's `memory`".into()));
+            return;
+        } else if fails && !self.salvage {
             self.outcome = Some(CommandOutcome::Rejected(1));
             return;
         }

@@ -196,6 +196,10 @@ impl World<'_> {
             attempts[command.attempt] = Ending::Salvaged { input_digest: command.process.input_digest };
         } else if command.is_rejected() {
             attempts[command.attempt] = Ending::Rejected;
+        } else if let (Some(CommandEvent::Finished(_)), true) = (events.last(), command.lacks_memory()) {
+            self.count("commands out of memory");
+            // It costs what a loss does.
+            (self.effort.disturbed, self.record.sizes_passed) = (true, self.record.sizes_passed + 1);
         } else if let Some(CommandEvent::Finished(_)) = events.last() {
             attempts[command.attempt] =
                 Ending::Accepted { input_digest: command.process.input_digest, followed: command.followed };

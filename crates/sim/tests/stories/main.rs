@@ -25,6 +25,7 @@ mod moving;
 mod named_pools;
 mod notice;
 mod only_once;
+mod outgrowing;
 mod places;
 mod queueing;
 mod refused_commits;

@@ -176,8 +176,8 @@ fn the_key_has_all_that_the_program_gives_and_nothing_of_its_place() {
         r#"exec(["echo", "a b"], keep_optional: ["*"], cache: true)"#,
         r#"exec(["echo", "a b"], cache: true) on engine()"#,
         r#"exec(["echo", "a b"], cache: true) on engine(cpus: 1)"#,
-        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 100MiB)"#,
-        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(memory: 200MiB)"#,
+        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(disk: 100MiB)"#,
+        r#"{ sh("true").status; exec(["echo", "a b"], cache: true) } on engine(disk: 200MiB)"#,
     ];
     let hits = |body: String, words| outcomes(&run(&folder, &format!("{inputs}{body}"), words)).contains(&"cached");
     for call in calls.map(|call| call.replace("sh(\"true\").status;", "let other = sh(\"true\")\n")) {
@@ -185,6 +185,7 @@ fn the_key_has_all_that_the_program_gives_and_nothing_of_its_place() {
         assert!(hits(format!("let moved = range(1) | each(n => {call})\nmoved | write(\"out\")"), ""), "{call}");
         assert_eq!(folder.text("out"), "a b\n");
     }
+    assert!(hits(format!("{} on engine(memory: [100MiB, 1GiB]) | stdout()", calls[0]), ""));
     let plain = || format!("{} | stdout()", calls[0]);
     assert!(!hits(plain(), "--cache-scope other") && hits(plain(), "--cache-scope other"));
     assert!(!hits(plain(), "--no-cache") && !hits(plain(), "--cache elsewhere"));
