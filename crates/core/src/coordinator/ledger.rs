@@ -170,12 +170,8 @@ impl Coordinator {
 
     /// Copies that settle commands are the engine's own idea, so they get room of their own and never fail a run.
     pub(super) fn note_settled(&mut self, bytes: u64) {
-        let had_enough = self.has_enough_copies();
         self.ledger.settled_bytes = self.ledger.settled_bytes.saturating_add(bytes);
-        if self.has_enough_copies() && !had_enough {
-            let peers = Vec::from_iter(self.members.values().map(|member| member.peer));
-            peers.into_iter().for_each(|to| self.tell(to, FromRoot::EnoughCopies));
-        }
+        self.review_copy_rate();
     }
 
     pub fn on_events_lag(&mut self, do_lag: bool) {
@@ -187,9 +183,7 @@ impl Coordinator {
 
     /// Tells an engine that has just arrived what the others have heard about the run's state.
     pub(super) fn brief(&mut self, peer: crate::Peer) {
-        if self.has_enough_copies() {
-            self.tell(peer, FromRoot::EnoughCopies);
-        }
+        self.tell_copy_rate(peer);
         if self.ledger.do_events_lag {
             self.tell(peer, FromRoot::EventsLag(true));
         }

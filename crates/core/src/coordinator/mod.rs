@@ -4,6 +4,7 @@
 //! still does, it can't reach a sink, the journal or a `once` command.
 
 mod commands;
+mod copy_rate;
 mod dormancy;
 mod ending;
 mod images;
@@ -94,6 +95,7 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<String, Attempts>,
     losses: losses::Losses,
     leases: Leases,
+    copy_rate: copy_rate::CopyRate,
     log_attempts: commands::Starts,
     /// By their engine, and its number for them.
     commands: BTreeMap<(EngineId, u64), commands::RunningCommand>,
@@ -155,6 +157,7 @@ impl Coordinator {
             losses: losses::Losses::default(),
             leases: Leases::of_root(setup.settings.lease),
             log_attempts: Default::default(),
+            copy_rate: copy_rate::CopyRate::new(setup.settings.limits.copy_bytes_a_worked_second),
             commands: BTreeMap::new(),
             last_words: BTreeMap::new(),
             arguments: run.arguments,

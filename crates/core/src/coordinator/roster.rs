@@ -125,6 +125,7 @@ impl Coordinator {
             self.direct(Directive::KeepIdle(peer));
             self.note_if_woken(peer.id);
             self.brief(peer);
+            self.review_copy_rate();
             self.outbox.act(Action::Order(Order::Arrived { engine: peer.id }));
         } else {
             let orphaned = self.dormancy.was_called_off(peer.id).then(|| WOKEN_IN_VAIN.into());
@@ -446,6 +447,7 @@ impl Coordinator {
     /// Takes an engine off the roster and tells it to stop.
     fn send_away(&mut self, engine: EngineId, lost: Option<String>) {
         let Some(member) = self.members.remove(&engine) else { return };
+        self.review_copy_rate();
         self.stop_granting(engine);
         member.parent.and_then(|parent| self.members.get_mut(&parent)).map(|parent| parent.children.remove(&engine));
         let wants: Vec<u64> = self.wants.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, want), _)| want).collect();

@@ -245,8 +245,10 @@ impl Execution {
     }
 
     fn is_few_for(&self, bytes: u64, worked: Time) -> bool {
-        (self.may_copy || bytes <= self.limits.whole_bytes_max)
-            && bytes as f64 <= worked.as_secs_f64() * self.limits.copy_bytes_a_worked_second as f64
+        // What travels in checkpoints takes no room, and a run that has failed has no other use for the root's link.
+        let is_free = |&rate: &u64| bytes <= self.limits.whole_bytes_max || (self.is_winding_up() && rate > 0);
+        let rate = self.copy_rate.filter(|rate| !is_free(rate)).unwrap_or(self.limits.copy_bytes_a_worked_second);
+        bytes as f64 <= worked.as_secs_f64() * rate as f64
     }
 
     /// Whether the frame has copies under way, or is about to be looked at for some.

@@ -184,8 +184,8 @@ pub(crate) struct Execution {
     dry: dry::Dry,
     /// Root only.
     pub durations: Durations,
-    /// Whether the run's state has room for more spare copies.
-    may_copy: bool,
+    /// How many bytes of spare copies a second of work pays for, once the root has said so.
+    copy_rate: Option<u64>,
     flush: Flush,
     askers: demand::Askers,
     /// Whether it has got on since it last told its parent.
@@ -259,7 +259,7 @@ impl Execution {
             feeding: feeding::Feeding::default(),
             dry: dry::Dry::default(),
             durations: Durations::default(),
-            may_copy: true,
+            copy_rate: None,
             flush: Flush::default(),
             askers: demand::Askers::default(),
             has_worked: false,

@@ -221,7 +221,7 @@ impl Execution {
                 engines.retain(|&engine| self.placement.is_peer(engine));
                 engines.into_iter().for_each(|engine| self.forget(engine));
             }
-            FromRoot::EnoughCopies => self.may_copy = false,
+            FromRoot::CopyRate(rate) => self.copy_rate = Some(rate),
             FromRoot::EventsLag(do_lag) => self.note_lag_of_events(do_lag),
             FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
             FromRoot::GpusShort(kinds) => self.placement.on_gpus_short(&kinds),

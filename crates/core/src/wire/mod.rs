@@ -753,8 +753,8 @@ pub(crate) enum FromRoot {
         sent: Time,
         length: Time,
     },
-    /// The run's state has no room for more spare copies.
-    EnoughCopies,
+    /// How many bytes of spare copies a second of work now pays for.
+    CopyRate(u64),
     /// Whether to start no more items that would add to the run's events.
     EventsLag(bool),
     /// This child waits for an engine that is starting, so it doesn't stand still.

@@ -146,3 +146,23 @@ fn an_each_does_not_stay_for_a_command_that_waits_for_its_sinks_result() {
         assert!(run.now() - began < std::time::Duration::from_secs(5));
     });
 }
+
+#[test]
+fn a_crowd_of_engines_copies_no_more_to_the_root_than_a_few_would() {
+    for (engines, is_copied) in [(8, true), (20, false)] {
+        let command = r#"exec(["encode{n}", "prelude=1500", "differs_from=0", "works_ms=2000"])"#;
+        let items = format!("range({engines}) | each(n => {command} on pool(size: {engines}), width: {engines})");
+        story(&format!(r#"{items} | {PACK} | write("film")"#))
+            .with(|it| {
+                (it.settings.limits.copy_bytes_a_worked_second, it.settings.limits.spool_bytes) = (1000, 1 << 30)
+            })
+            .tell(|run| {
+                run.keep_running("pack");
+                run.until(|run| (0..engines).all(|item| run.successes(&format!("encode{item}")) == 1));
+                run.wait_ms(5000);
+
+                assert_eq!(run.copied_bytes() >= 1500, is_copied, "{engines} engines");
+                run.finish();
+            });
+    }
+}
