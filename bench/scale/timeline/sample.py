@@ -47,7 +47,7 @@ def main(interface: str) -> None:
         for (pid, name), ticks in now.items():
             by_name[name] += ticks - before.get((pid, name), 0)
         before = now
-        used = {f"cpu {name}": ticks / TICKS_A_SECOND for name, ticks in by_name.most_common(6)}
+        used = {f"cpu {name}": ticks / TICKS_A_SECOND for name, ticks in by_name.items() if ticks >= TICKS_A_SECOND}
         about = {"time": time.time(), "machine": socket.gethostname(), "cores": os.cpu_count()}
         print(json.dumps(about | machine(interface) | used), flush=True)
         time.sleep(PERIOD_S)

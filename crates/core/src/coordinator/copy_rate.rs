@@ -10,7 +10,7 @@ const FEW_ENGINES: u64 = 8;
 
 pub(super) struct CopyRate {
     whole: u64,
-    /// At least the run's engines, and at most four times as many. It moves in steps, since each is told to them all.
+    /// The most engines so far, in steps, since each is told to them all. What a crowd has made is as large once it has left.
     crowd: u64,
     told: u64,
 }
@@ -22,9 +22,7 @@ impl CopyRate {
 
     /// Gives the rate if it has changed.
     fn review(&mut self, engines: u64, has_room: bool) -> Option<u64> {
-        if engines > self.crowd || engines <= self.crowd / 4 {
-            self.crowd = engines.next_power_of_two().max(FEW_ENGINES);
-        }
+        self.crowd = self.crowd.max(engines.next_power_of_two());
         let rate = if has_room { self.whole.div_ceil(self.crowd / FEW_ENGINES) } else { 0 };
         (std::mem::replace(&mut self.told, rate) != rate).then_some(rate)
     }
@@ -51,10 +49,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn engines_that_come_and_go_at_a_step_are_told_once() {
+    fn the_rate_halves_as_the_engines_double_and_ends_with_the_room() {
         let mut rate = CopyRate::new(1600);
-        let told = [8, 9, 8, 9, 80, 33, 32, 1].map(|engines| rate.review(engines, true));
-        assert_eq!(told, [None, Some(800), None, None, Some(100), None, Some(400), Some(1600)]);
+        let told = [8, 9, 8, 9, 80, 1].map(|engines| rate.review(engines, true));
+        assert_eq!(told, [None, Some(800), None, None, Some(100), None]);
         assert_eq!([1, 80].map(|engines| rate.review(engines, false)), [Some(0), None]);
     }
 }

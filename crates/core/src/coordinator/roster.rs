@@ -447,7 +447,6 @@ impl Coordinator {
     /// Takes an engine off the roster and tells it to stop.
     fn send_away(&mut self, engine: EngineId, lost: Option<String>) {
         let Some(member) = self.members.remove(&engine) else { return };
-        self.review_copy_rate();
         self.stop_granting(engine);
         member.parent.and_then(|parent| self.members.get_mut(&parent)).map(|parent| parent.children.remove(&engine));
         let wants: Vec<u64> = self.wants.range((engine, 0)..=(engine, u64::MAX)).map(|(&(_, want), _)| want).collect();
