@@ -112,7 +112,9 @@ def main() -> None:
         mine = sorted((it for it in used if it["step"] == step), key=lambda it: it["ended"])
         ends = sorted({it["machine"]: it["ended"] for it in mine}.values())
         first, most = min(it.started for it in attempts if it.step == step), ends[(len(ends) * 9 - 1) // 10]
-        print(f"\n{step}: from {first:.1f} s. Machines done: half {median(ends):.1f}, 90% {most:.1f}, all {ends[-1]:.1f}")
+        print(
+            f"\n{step}: from {first:.1f} s. Machines done: half {median(ends):.1f}, 90% {most:.1f}, all {ends[-1]:.1f}"
+        )
         spent, whole = slot_seconds(attempts, first, most), slots * (most - first)
         print("  slots:", shares(dict(spent) | {"no engine, or nothing more to do": whole - spent.total()}, whole))
         print("  hosts:", machine_use(list(machines.values()), began + first, began + most, options.network))

@@ -240,8 +240,9 @@ impl Shelf {
 
     /// A child of this engine is late in renewing its lease.
     pub fn on_silent(&mut self, engine: EngineId) {
-        let holders = self.lines.elsewhere.iter().filter(|(_, it)| it.contains(&engine)).map(|(&holder, _)| holder);
-        Vec::from_iter(holders).into_iter().for_each(|holder| self.tell(holder, Note::Silent(engine)));
+        // It may have joined any of those lines, and have fallen silent before it could say so.
+        let holders = Vec::from_iter(self.lines.elsewhere.keys().copied().filter(|holder| holder.id != engine));
+        holders.into_iter().for_each(|holder| self.tell(holder, Note::Silent(engine)));
         self.bypass(engine);
     }
 

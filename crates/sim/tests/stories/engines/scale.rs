@@ -192,7 +192,7 @@ fn assert_long_line_ends_within_ms(milliseconds: u64, harm: fn(&mut Scene<'_>, E
         --- let input = source() {place}
         range({SMALL}) | each(n => leaf(n, input) on engine(), width: {SMALL}) | write("data")"#
         );
-        story(&program).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell_once(|run| {
+        story(&program).with(|it| it.settings.limits = Limits::new(1 << 30, 1 << 30)).tell(|run| {
             run.keep_running("gate");
             run.wait_ms(5000);
             let holder = run.place_of("gate").unwrap();
