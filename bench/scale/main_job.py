@@ -1,4 +1,4 @@
-"""Runs main_job.flow, checks every byte, and leaves what table.py needs in a new folder."""
+"""Runs main_job.flow, checks every byte, and leaves what timeline.py needs in a new folder."""
 
 import argparse
 import json
@@ -12,9 +12,9 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-import work
+from scale import main_job_work as work
 
-PROGRAM = Path(__file__).parents[1] / "programs/main_job.flow"
+PROGRAM = Path(__file__).parent / "programs/main_job.flow"
 
 
 def is_right(options: argparse.Namespace, first: int, pack: int) -> bool:

@@ -3,6 +3,7 @@
 import argparse
 import json
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -48,8 +49,8 @@ def attempts_of(record: Path, run: Line) -> list[Attempt]:
     return sorted(attempts.values(), key=lambda it: it.started)
 
 
-def slot_seconds(attempts: list[Attempt], first: float, last: float) -> Counter[str]:
-    spent, free_at = Counter[str](), dict[int, float]()
+def slot_seconds(attempts: list[Attempt], first: float, last: float) -> dict[str, float]:
+    spent, free_at = defaultdict[str, float](float), dict[int, float]()
 
     def add(state: str, start: float, end: float) -> None:
         spent[state] += max(0, min(end, last) - max(start, first))
@@ -73,7 +74,7 @@ def growth(samples: list[Line], first: float, last: float) -> Counter[str]:
     return Counter({name: end[name] - start.get(name, 0) for name in end if name != "machine"})
 
 
-def shares(spent: dict[str, float], whole: float) -> str:
+def shares(spent: Mapping[str, float], whole: float) -> str:
     return ", ".join(f"{name} {100 * part / whole:.0f}%" for name, part in spent.items() if part >= whole / 200)
 
 
@@ -116,7 +117,7 @@ def main() -> None:
             f"\n{step}: from {first:.1f} s. Machines done: half {median(ends):.1f}, 90% {most:.1f}, all {ends[-1]:.1f}"
         )
         spent, whole = slot_seconds(attempts, first, most), slots * (most - first)
-        print("  slots:", shares(dict(spent) | {"no engine, or nothing more to do": whole - spent.total()}, whole))
+        print("  slots:", shares(spent | {"no engine, or nothing more to do": whole - sum(spent.values())}, whole))
         print("  hosts:", machine_use(list(machines.values()), began + first, began + most, options.network))
         print("  root:", machine_use([root], began + first, began + most, options.network))
         typical = median(it["cpu"] for it in mine)
