@@ -1,12 +1,11 @@
 //! Frames in and out of one socket, without waiting.
 //!
-//! Records are sealed and opened in a buffer that belongs to the thread. A connection holds only an unfinished record
+//! Records pass through a buffer that belongs to the thread. A connection holds only an unfinished record
 //! and what its socket wouldn't take, so one at rest holds no buffer at all.
 
 use std::cell::RefCell;
 use std::io;
 
-use bytes::{Buf, Bytes};
 use offshoot_os::PathReport;
 use tokio::net::TcpStream;
 
@@ -14,6 +13,9 @@ use crate::protocol::{Decoder, Frame, Path, Piece, Violation};
 use crate::wire::handshake::Secured;
 use crate::wire::records::{self, Opener, RECORD_BYTES_MAX, Sealer};
 use crate::wire::socket;
+
+/// A connection keeps the thread's whole buffer in place of copying more than this. Only a thread of its own writes so much.
+const COPIED_BYTES_MAX: usize = 80 << 10;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -42,7 +44,9 @@ pub struct Connection<Stream = TcpStream> {
     opener: Opener,
     decoder: Decoder,
     unfinished_record: Vec<u8>,
-    unwritten: Bytes,
+    /// From `written` on.
+    unwritten: Vec<u8>,
+    written: usize,
     /// What the kernel last said.
     path: PathReport,
 }
@@ -50,8 +54,8 @@ pub struct Connection<Stream = TcpStream> {
 impl<Stream> Connection<Stream> {
     /// For moving between runtimes.
     pub fn map_stream<New>(self, map: impl FnOnce(Stream) -> io::Result<New>) -> io::Result<Connection<New>> {
-        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, path } = self;
-        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, path })
+        let Connection { stream, sealer, opener, decoder, unfinished_record, unwritten, written, path } = self;
+        Ok(Connection { stream: map(stream)?, sealer, opener, decoder, unfinished_record, unwritten, written, path })
     }
 }
 
@@ -64,7 +68,8 @@ impl Connection {
             opener,
             decoder,
             unfinished_record: Vec::new(),
-            unwritten: Bytes::new(),
+            unwritten: Vec::new(),
+            written: 0,
             path: PathReport::default(),
         }
     }
@@ -81,7 +86,12 @@ impl Connection {
             let mut rest = &mut buffer[..kept + read];
             while let Some(length) = records::record_bytes(rest)?.filter(|length| *length <= rest.len()) {
                 let (record, after) = rest.split_at_mut(length);
-                self.decoder.feed(self.opener.open(record)?, frames)?;
+                let room = records::room_for(record);
+                if self.decoder.awaits_body(room.saturating_sub(1), room) {
+                    self.decoder.fill_body(|body| self.opener.open_onto(record, body), frames)?;
+                } else {
+                    self.decoder.feed(self.opener.open(record)?, frames)?;
+                }
                 rest = after;
             }
             self.unfinished_record = rest.to_vec();
@@ -115,18 +125,21 @@ impl Connection {
     }
 
     pub fn is_blocked(&self) -> bool {
-        !self.unwritten.is_empty()
+        self.written < self.unwritten.len()
     }
 
     /// Tries again with what the socket wouldn't take.
     pub fn unblock(&mut self) -> io::Result<()> {
         while self.is_blocked() {
-            match socket::write_available(&self.stream, &self.unwritten)? {
+            match socket::write_available(&self.stream, &self.unwritten[self.written..])? {
                 0 => return Ok(()),
-                written => self.unwritten.advance(written),
+                written => self.written += written,
             }
         }
-        self.unwritten = Bytes::new();
+        let (spent, _) = (std::mem::take(&mut self.unwritten), std::mem::take(&mut self.written));
+        if spent.len() > COPIED_BYTES_MAX {
+            WRITE_BUFFER.set(spent);
+        }
         Ok(())
     }
 
@@ -140,8 +153,12 @@ impl Connection {
             buffer.clear();
             self.sealer.seal(pieces.iter().map(Piece::as_slice), buffer)?;
             let written = socket::write_available(&self.stream, buffer)?;
-            self.unwritten = Bytes::copy_from_slice(&buffer[written..]);
-            Ok(buffer.len())
+            let sealed = buffer.len();
+            (self.unwritten, self.written) = match &buffer[written..] {
+                rest if rest.len() <= COPIED_BYTES_MAX => (rest.to_vec(), 0),
+                _ => (std::mem::take(buffer), written),
+            };
+            Ok(sealed)
         })
     }
 }

@@ -131,14 +131,7 @@ impl Decoder {
                 let (taken, rest) = input.split_at(self.body_missing.min(input.len()));
                 input = rest;
                 self.body.extend_from_slice(taken);
-                self.body_missing -= taken.len();
-                if self.body_missing == 0 {
-                    let body = match self.portion {
-                        Portion::First | Portion::Middle => self.body.split(),
-                        Portion::Whole | Portion::Last => std::mem::take(&mut self.body),
-                    };
-                    frames.push(Frame::Message(self.portion, body));
-                }
+                self.count_body(taken.len(), frames);
             } else {
                 let (taken, rest) = input.split_at((HEADER_BYTES - self.header_filled).min(input.len()));
                 input = rest;
@@ -150,6 +143,32 @@ impl Decoder {
             }
         }
         Ok(())
+    }
+
+    /// Whether the next `bytes` are all of one body, which has this much room.
+    pub fn awaits_body(&self, bytes: usize, room: usize) -> bool {
+        (1..=self.body_missing).contains(&bytes) && room <= self.body.capacity() - self.body.len()
+    }
+
+    /// Has `append` put such bytes there, in place of feeding them. After an error the decoder must not be used.
+    pub fn fill_body<E>(
+        &mut self,
+        append: impl FnOnce(&mut BytesMut) -> Result<(), E>,
+        frames: &mut Vec<Frame>,
+    ) -> Result<(), E> {
+        let before = self.body.len();
+        append(&mut self.body).map(|()| self.count_body(self.body.len() - before, frames))
+    }
+
+    fn count_body(&mut self, bytes: usize, frames: &mut Vec<Frame>) {
+        self.body_missing = self.body_missing.checked_sub(bytes).expect("it awaited them");
+        if self.body_missing == 0 {
+            let body = match self.portion {
+                Portion::First | Portion::Middle => self.body.split(),
+                Portion::Whole | Portion::Last => std::mem::take(&mut self.body),
+            };
+            frames.push(Frame::Message(self.portion, body));
+        }
     }
 
     pub fn is_inside_frame(&self) -> bool {

@@ -4,6 +4,7 @@
 //! processors have. Either opens what the other has sealed.
 
 use aws_lc_rs::aead as aws_lc;
+use bytes::BytesMut;
 #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
 use ring::aead as ring;
 
@@ -59,6 +60,43 @@ impl Key {
         })
     }
 
+    /// Appends the encryption of `text` and `last`, and then the tag. The same holds for the nonce.
+    pub fn seal_onto(&self, nonce: [u8; NONCE_BYTES], header: &[u8], text: &[u8], last: u8, out: &mut Vec<u8>) -> Option<()> {
+        match self {
+            Key::AwsLc(key) => {
+                let (nonce, header) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header));
+                key.seal_out_of_place_append(nonce, header, text, &[last], out).ok()
+            }
+            // It works only in place.
+            #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+            Key::Ring(_) => {
+                let start = out.len();
+                out.extend_from_slice(text);
+                out.push(last);
+                self.seal(nonce, header, &mut out[start..]).map(|tag| out.extend_from_slice(&tag))
+            }
+        }
+    }
+
+    /// Checks a text that its tag follows, and appends its decryption, for which `out` must have room. A wrong one adds nothing.
+    pub fn open_onto(&self, nonce: [u8; NONCE_BYTES], header: &[u8], sealed: &mut [u8], out: &mut BytesMut) -> Option<()> {
+        match self {
+            Key::AwsLc(key) => {
+                let (nonce, header) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header));
+                let (text, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
+                let room = &mut out.spare_capacity_mut()[..text.len()];
+                // SAFETY: the cipher only writes to it. Filling it first would cost the pass over cold memory that this saves.
+                let room = unsafe { std::slice::from_raw_parts_mut(room.as_mut_ptr().cast(), room.len()) };
+                key.open_separate_gather(nonce, header, text, tag, room).ok()?;
+                // SAFETY: all of that has been written.
+                unsafe { out.set_len(out.len() + text.len()) };
+            }
+            #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+            Key::Ring(_) => out.extend_from_slice(self.open(nonce, header, sealed)?),
+        }
+        Some(())
+    }
+
     /// Checks a text that its tag follows, and decrypts it in place.
     pub fn open<'a>(&self, nonce: [u8; NONCE_BYTES], header: &[u8], sealed: &'a mut [u8]) -> Option<&'a mut [u8]> {
         with_library!(self, |key, library| {
@@ -81,7 +119,14 @@ mod tests {
             sealed.extend(tag);
             assert_eq!(opener.open(nonce, b"header", &mut sealed.clone()).as_deref(), Some(&plain[..]));
             assert_eq!(opener.open(nonce, b"other", &mut sealed.clone()), None);
+
+            let (mut apart, mut opened) = (vec![9], BytesMut::with_capacity(2 * length));
+            sealer.seal_onto(nonce, b"header", &plain[..length - 1], plain[length - 1], &mut apart).unwrap();
+            assert_eq!(apart[1..], sealed);
+            assert_eq!(opener.open_onto(nonce, b"header", &mut apart[1..], &mut opened), Some(()));
             sealed[500] ^= 1;
+            assert_eq!(opener.open_onto(nonce, b"header", &mut sealed.clone(), &mut opened), None);
+            assert_eq!(opened, plain);
             assert_eq!(opener.open(nonce, b"header", &mut sealed), None);
         }
     }

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use bytes::BytesMut;
 use rustls::ConnectionTrafficSecrets;
 
 use super::gcm::{Key, NONCE_BYTES, TAG_BYTES};
@@ -14,12 +15,18 @@ const PLAIN_BYTES_MAX: usize = 1 << 14;
 /// The content type and the tag.
 const TRAILER_BYTES: usize = 1 + TAG_BYTES;
 pub const RECORD_BYTES_MAX: usize = HEADER_BYTES + PLAIN_BYTES_MAX + TRAILER_BYTES;
+/// A shorter piece is copied, to share a record with its neighbours.
+const OWN_RECORD_BYTES_MIN: usize = 2 << 10;
 const APPLICATION_DATA: u8 = 23;
 /// AES-GCM's limit for one key (RFC 8446, section 5.5). The connection then ends, and its successor has new keys.
 const RECORDS_MAX: u64 = 1 << 24;
 
 fn damaged() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "damaged TLS record")
+}
+
+fn cant_encrypt() -> io::Error {
+    io::Error::other("can't encrypt")
 }
 
 fn header(plain_bytes: usize) -> [u8; HEADER_BYTES] {
@@ -32,6 +39,11 @@ pub fn record_bytes(bytes: &[u8]) -> io::Result<Option<usize>> {
     let Some(&[_, _, _, high, low]) = bytes.first_chunk() else { return Ok(None) };
     let length = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
     if length > RECORD_BYTES_MAX { Err(damaged()) } else { Ok(Some(length)) }
+}
+
+/// The room that [`Opener::open_onto`] needs for a whole record, which includes its content type.
+pub fn room_for(record: &[u8]) -> usize {
+    record.len().saturating_sub(HEADER_BYTES + TAG_BYTES)
 }
 
 /// One direction's key and position.
@@ -77,11 +89,19 @@ impl Sealer {
 
     /// Appends records that hold the pieces, in order. After an error, `out` must not be sent.
     ///
-    /// Each record is copied first and encrypted in place. Payloads come from another core's cache, and a copy reads
-    /// them faster than the cipher does.
+    /// The cipher reads a long piece where it is, so that its own work hides the wait for another core's cache.
     pub fn seal<'a>(&mut self, pieces: impl IntoIterator<Item = &'a [u8]>, out: &mut Vec<u8>) -> io::Result<()> {
         let mut start = out.len();
         for mut piece in pieces {
+            while piece.len() >= OWN_RECORD_BYTES_MIN {
+                self.seal_from(start, out)?;
+                let taken;
+                (taken, piece) = piece.split_at(piece.len().min(PLAIN_BYTES_MAX));
+                let (header, nonce) = (header(taken.len()), self.0.next_nonce(taken.len())?);
+                out.extend_from_slice(&header);
+                self.0.key.seal_onto(nonce, &header, taken, APPLICATION_DATA, out).ok_or_else(cant_encrypt)?;
+                start = out.len();
+            }
             while !piece.is_empty() {
                 out.resize(out.len().max(start + HEADER_BYTES), 0);
                 let full = start + HEADER_BYTES + PLAIN_BYTES_MAX;
@@ -104,7 +124,7 @@ impl Sealer {
         out.push(APPLICATION_DATA);
         let (header_room, plain) = out[start..].split_at_mut(HEADER_BYTES);
         header_room.copy_from_slice(&header);
-        let tag = self.0.key.seal(nonce, &header, plain).ok_or_else(|| io::Error::other("can't encrypt"))?;
+        let tag = self.0.key.seal(nonce, &header, plain).ok_or_else(cant_encrypt)?;
         out.extend_from_slice(&tag);
         Ok(())
     }
@@ -130,5 +150,14 @@ impl Opener {
             Some([plain @ .., APPLICATION_DATA]) => Ok(plain),
             _ => Err(damaged()),
         }
+    }
+
+    /// The same, straight onto the end of a message. After an error, `out` must not be used.
+    pub fn open_onto(&mut self, record: &mut [u8], out: &mut BytesMut) -> io::Result<()> {
+        let nonce = self.0.next_nonce(room_for(record).checked_sub(1).ok_or_else(damaged)?)?;
+        let (header, body) = record.split_at_mut(HEADER_BYTES);
+        self.0.key.open_onto(nonce, header, body, out).filter(|()| out.ends_with(&[APPLICATION_DATA])).ok_or_else(damaged)?;
+        out.truncate(out.len() - 1);
+        Ok(())
     }
 }

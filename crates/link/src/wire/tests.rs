@@ -9,7 +9,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::handshake::{Secured, Tls, read_record};
-use super::records::RECORD_BYTES_MAX;
+use super::records::{RECORD_BYTES_MAX, room_for};
 use crate::keys::{CERTIFICATE_NAME, RunKeys};
 
 /// Accepts a rustls client that trusts the run, shows `identity`, and echoes `bytes`.
@@ -43,12 +43,17 @@ async fn records_are_those_of_tls_1_3() {
     let sizes = [0, 1, 4095, 4095, 4095, 4095, 3, 1, 4096, 9, 16_384, 16_385, 50_000, 2];
     let pieces = sizes.map(|size| (0..size).map(|_| rng.u8(..)).collect::<Vec<_>>());
     let mut secured = accept_echo(&keys, Some(&keys), sizes.iter().sum()).await.unwrap();
-    let (mut sealed, mut echoed) = (Vec::new(), Vec::new());
+    let (mut sealed, mut echoed) = (Vec::new(), bytes::BytesMut::new());
     secured.sealer.seal(pieces.iter().map(Vec::as_slice), &mut sealed).unwrap();
     secured.stream.write_all(&sealed).await.unwrap();
     while echoed.len() < sizes.iter().sum() {
         let mut record = read_record(&mut secured.stream, RECORD_BYTES_MAX).await.unwrap();
-        echoed.extend_from_slice(secured.opener.open(&mut record).unwrap());
+        if echoed.len() % (32 << 10) == 0 {
+            echoed.extend_from_slice(secured.opener.open(&mut record).unwrap());
+        } else {
+            echoed.reserve(room_for(&record));
+            secured.opener.open_onto(&mut record, &mut echoed).unwrap();
+        }
     }
     assert!(echoed == pieces.concat());
 }
