@@ -9,7 +9,7 @@ relay is too slow for the first need, and its two threads and buffers for each c
 
 ## The design
 
-- **A session is a few independent pipes**: one for control and up to three for bulk. Each is an ordered stream with
+- **A session is a few independent pipes**: one for control and [a few](capped-connections.md) for bulk. Each is an ordered stream with
   cumulative acknowledgements over one connection. Bulk is unordered only because it is spread over pipes, so one
   state machine serves both lanes.
 - **rustls shakes hands, and our own record layer takes over** with the extracted keys, as kernel TLS would. Records

@@ -61,7 +61,14 @@ impl Key {
     }
 
     /// Appends the encryption of `text` and `last`, and then the tag. The same holds for the nonce.
-    pub fn seal_onto(&self, nonce: [u8; NONCE_BYTES], header: &[u8], text: &[u8], last: u8, out: &mut Vec<u8>) -> Option<()> {
+    pub fn seal_onto(
+        &self,
+        nonce: [u8; NONCE_BYTES],
+        header: &[u8],
+        text: &[u8],
+        last: u8,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         match self {
             Key::AwsLc(key) => {
                 let (nonce, header) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header));
@@ -79,7 +86,13 @@ impl Key {
     }
 
     /// Checks a text that its tag follows, and appends its decryption, for which `out` must have room. A wrong one adds nothing.
-    pub fn open_onto(&self, nonce: [u8; NONCE_BYTES], header: &[u8], sealed: &mut [u8], out: &mut BytesMut) -> Option<()> {
+    pub fn open_onto(
+        &self,
+        nonce: [u8; NONCE_BYTES],
+        header: &[u8],
+        sealed: &mut [u8],
+        out: &mut BytesMut,
+    ) -> Option<()> {
         match self {
             Key::AwsLc(key) => {
                 let (nonce, header) = (aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header));

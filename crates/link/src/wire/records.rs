@@ -156,7 +156,11 @@ impl Opener {
     pub fn open_onto(&mut self, record: &mut [u8], out: &mut BytesMut) -> io::Result<()> {
         let nonce = self.0.next_nonce(room_for(record).checked_sub(1).ok_or_else(damaged)?)?;
         let (header, body) = record.split_at_mut(HEADER_BYTES);
-        self.0.key.open_onto(nonce, header, body, out).filter(|()| out.ends_with(&[APPLICATION_DATA])).ok_or_else(damaged)?;
+        self.0
+            .key
+            .open_onto(nonce, header, body, out)
+            .filter(|()| out.ends_with(&[APPLICATION_DATA]))
+            .ok_or_else(damaged)?;
         out.truncate(out.len() - 1);
         Ok(())
     }

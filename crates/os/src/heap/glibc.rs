@@ -12,6 +12,7 @@ static START: OnceLock<usize> = OnceLock::new();
 pub fn tune_allocator() {
     // Buffers are freed by other threads than made them, and every arena would keep its own peak.
     set(libc::M_ARENA_MAX, 1);
+    small::tune();
     Heap::default().set_thrift(Thrift::Usual);
     START.get_or_init(end);
 }
@@ -43,9 +44,9 @@ impl Heap {
         // Larger values get a mapping of their own, which `free` gives back.
         set(libc::M_MMAP_THRESHOLD, if thrift == Thrift::Frugal { 128 << 10 } else { 2 << 20 });
         // Room for the buffers in flight on a busy stream, so that the heap doesn't shrink and grow for each.
-        set(libc::M_TRIM_THRESHOLD, if is_lavish { 48 << 20 } else { 8 << 20 });
-        // It grows in long steps, so that most of each is still untouched when `follow_growth` sees it.
-        set(libc::M_TOP_PAD, if is_lavish { 16 << 20 } else { 128 << 10 });
+        set(libc::M_TRIM_THRESHOLD, if is_lavish { 64 << 20 } else { 8 << 20 });
+        // It grows in long steps, since what is touched of each before `follow_growth` sees it gets small pages.
+        set(libc::M_TOP_PAD, if is_lavish { 48 << 20 } else { 128 << 10 });
         small::set_in_use(is_lavish);
         if is_lavish {
             self.huge_end = Some(advise(libc::MADV_HUGEPAGE));

@@ -1,7 +1,9 @@
 //! Gives small objects to mimalloc while the heap is lavish. It is several times as fast at them as glibc's one arena,
 //! but keeps pages for each thread, which an idle engine or one near its limit can't afford.
 
-use libmimalloc_sys::{mi_any_heap_contains, mi_collect, mi_free, mi_malloc};
+use libmimalloc_sys::{
+    mi_any_heap_contains, mi_collect, mi_free, mi_malloc, mi_option_allow_thp, mi_option_set, mi_process_init,
+};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -10,6 +12,16 @@ const SMALL_BYTES_MAX: usize = 4 << 10;
 const ALIGN_MAX: usize = 16;
 
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+/// Each thread uses a little of many of mimalloc's pages, so huge ones would be cleared for nothing.
+pub fn tune() {
+    // SAFETY: it may be started any number of times, and the option is read only when memory is mapped.
+    unsafe {
+        // If it started with the option off, it would forbid huge pages to the whole process and to its commands.
+        mi_process_init();
+        mi_option_set(mi_option_allow_thp, 0);
+    }
+}
 
 pub fn set_in_use(is_in_use: bool) {
     IS_IN_USE.store(is_in_use, Relaxed);
