@@ -305,6 +305,7 @@ impl Engine {
             self.execution.report_full_spool();
             if let Some(coordinator) = &mut self.coordinator {
                 coordinator.review_shortage();
+                coordinator.review_mortality();
                 coordinator.review_tokens();
                 coordinator.review_patience(self.execution.has_working_command());
             }

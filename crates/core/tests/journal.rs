@@ -12,6 +12,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let settings = Settings {
         again: Vec::new(),
         is_state_a_copy: false,
+        machine_life: None,
         step_seed: [0; 32],
         fence: None,
         request: None,

@@ -78,6 +78,9 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 5, help_heading = "Limits")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..), group = SUBMITTABLE)]
     pub attempts: u32,
+    /// How long a machine lasts on average, so that output which is worth it gets a second copy before any is lost
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "Limits", group = SUBMITTABLE)]
+    pub machine_life: Option<Duration>,
 
     /// A running orchestrator to use, or `local`. Its token is read from OFFSHOOT_TOKEN or --token-file
     #[arg(long, value_name = "URL", default_value = "local", help_heading = "Engines")]
@@ -167,6 +170,7 @@ impl Options {
             single,
             lease,
             attempts,
+            machine_life: self.machine_life,
             direct,
             timeout,
             finally_timeout,

@@ -213,6 +213,7 @@ impl Scenario {
             single: dice.percent(2),
             lease,
             attempts: 1000,
+            machine_life: Dice::new(seed, "machine life").percent(30).then_some(lease / 100),
             direct,
             timeout: None,
             finally_timeout: Duration::MAX,

@@ -151,6 +151,7 @@ impl Story {
 
 fn make_plain(settings: &mut Settings, timing: &mut Timing) {
     (settings.single, settings.direct, settings.lease) = (false, true, Duration::from_secs(10));
+    settings.machine_life = None;
     settings.policy = Policy { ask_ahead: false, extra: 0.0, spares: 0, ..Policy::default() };
     settings.limits = Limits {
         buffer_bytes: 16 << 10,

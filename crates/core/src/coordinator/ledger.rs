@@ -184,6 +184,7 @@ impl Coordinator {
     /// Tells an engine that has just arrived what the others have heard about the run's state.
     pub(super) fn brief(&mut self, peer: crate::Peer) {
         self.tell_copy_rate(peer);
+        self.tell_of_mortality(peer);
         if self.ledger.do_events_lag {
             self.tell(peer, FromRoot::EventsLag(true));
         }

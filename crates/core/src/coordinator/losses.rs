@@ -101,9 +101,11 @@ impl Coordinator {
             (count.engines, count.last_at) = (count.engines + 1, self.now);
         }
         self.losses.charged.insert(engine, paths);
+        self.mortality.note_loss(engine, self.engine_seconds(self.now));
         if self.losses.has_lapsed(engine) {
             self.refund(engine);
         }
+        self.review_mortality();
         for (subgraph, path) in subgraphs {
             let count = &self.losses.counts[&without_keys(&path)];
             if count.total() >= self.settings.attempts {
@@ -125,6 +127,7 @@ impl Coordinator {
     }
 
     fn refund(&mut self, engine: EngineId) {
+        self.mortality.excuse(engine);
         let Some(paths) = self.losses.charged.remove(&engine) else { return };
         paths.into_iter().for_each(|path| self.losses.counts.entry(path).or_default().lapses += 1);
         self.broker.overloaded(self.now);

@@ -10,6 +10,7 @@ mod ending;
 mod images;
 mod ledger;
 mod losses;
+mod mortality;
 mod once;
 mod orphans;
 mod reprieves;
@@ -94,6 +95,7 @@ pub(crate) struct Coordinator {
     /// Only for subgraphs that have been started more than once.
     attempts: BTreeMap<String, Attempts>,
     losses: losses::Losses,
+    mortality: mortality::Mortality,
     leases: Leases,
     copy_rate: copy_rate::CopyRate,
     log_attempts: commands::Starts,
@@ -155,6 +157,7 @@ impl Coordinator {
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
             losses: losses::Losses::default(),
+            mortality: Default::default(),
             leases: Leases::of_root(setup.settings.lease),
             log_attempts: Default::default(),
             copy_rate: copy_rate::CopyRate::new(setup.settings.limits.copy_bytes_a_worked_second),

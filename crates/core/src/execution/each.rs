@@ -110,6 +110,11 @@ impl Each {
         self.links.as_ref().map_or(self.head + self.items.len() as u64, |links| links.all.len() as u64)
     }
 
+    /// Of its items so far.
+    pub(super) fn unacknowledged_share(&self) -> f64 {
+        self.end().saturating_sub(self.acknowledged) as f64 / self.end().max(1) as f64
+    }
+
     /// One that isn't joined, or a linked one that is open.
     fn item(&self, number: u64) -> Option<&Item> {
         match &self.links {

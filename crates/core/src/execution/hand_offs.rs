@@ -90,6 +90,7 @@ impl Execution {
                 self.instalments.forget(engine);
                 self.streams.on_gone(engine);
             }
+            Event::Adopted(peer) => self.streams.add_child(peer),
             Event::Silent(engine) => self.streams.on_silent(engine),
             Event::Dismissed { is_place_wanted } => self.streams.close(is_place_wanted),
             Event::Recalled => self.streams.recall(),

@@ -50,6 +50,7 @@ mod scope;
 mod settled;
 mod sharing;
 mod staging;
+mod stakes;
 mod stalls;
 mod stamping;
 mod status;

@@ -22,6 +22,9 @@ impl Execution {
     }
 
     pub fn tick(&mut self) {
+        if self.streams.is_cover_due() {
+            self.streams.review_cover(super::stakes::of(self));
+        }
         self.streams.tick();
         self.watch_hand_offs();
         self.review_stalls();
@@ -135,6 +138,7 @@ impl Execution {
             Unannounced(stream) => self.agenda.defer(Deferred::Announce(stream)),
             Fetched => Keeper::review_all(self),
             Missed => Keeper::follow_losses(self),
+            Claimed(engine) => self.placement.note_holder(engine),
             Stranded(reader) => {
                 if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
                     self.give_up_copy(node);
@@ -222,6 +226,7 @@ impl Execution {
                 engines.into_iter().for_each(|engine| self.forget(engine));
             }
             FromRoot::CopyRate(rate) => self.copy_rate = Some(rate),
+            FromRoot::EngineLife(life) => self.streams.set_engine_life(life),
             FromRoot::EventsLag(do_lag) => self.note_lag_of_events(do_lag),
             FromRoot::Cleared { engine } => self.placement.on_cleared(engine),
             FromRoot::GpusShort(kinds) => self.placement.on_gpus_short(&kinds),

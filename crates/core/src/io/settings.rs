@@ -15,6 +15,8 @@ pub struct Settings {
     pub lease: Duration,
     /// The most engines that one subgraph may lose.
     pub attempts: u32,
+    /// How long a machine lasts on average, if the user says. Second copies are then made before any engine is lost.
+    pub machine_life: Option<Duration>,
     /// Whether data goes straight from its producer's engine to its consumer's, or through each engine between
     /// them in the tree.
     pub direct: bool,

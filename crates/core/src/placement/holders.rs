@@ -52,6 +52,10 @@ impl Placement {
         }
     }
 
+    pub fn note_holder(&mut self, engine: EngineId) {
+        self.children.entry(engine).and_modify(|child| child.may_hold = true);
+    }
+
     /// Whether any engine below this one may hold something.
     pub fn has_holders(&self) -> bool {
         self.children.values().any(|child| child.may_hold)

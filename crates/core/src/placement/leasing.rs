@@ -140,6 +140,7 @@ impl Placement {
 
     pub(super) fn adopt(&mut self, peer: Peer, purpose: Purpose) {
         self.add_child(peer, purpose);
+        self.events.push_back(super::Event::Adopted(peer));
         self.outbox.send(peer, Body::Lease(self.leases.adoption(self.now, peer.id)));
     }
 

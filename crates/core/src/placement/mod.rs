@@ -71,6 +71,7 @@ pub(crate) enum Event {
     Promoted(HandOffId),
     /// [`Placement::serve_pool`] has something to look at.
     PoolDue(PoolId),
+    Adopted(Peer),
     /// A child has been let go, with whatever it held.
     Gone(EngineId),
     /// A child is late in renewing its lease.

@@ -37,7 +37,7 @@ mod withholding;
 pub(crate) use buffer::Part;
 pub(crate) use reading::Next;
 pub(crate) use references::Reading;
-pub(crate) use shelf::Reference;
+pub(crate) use shelf::{Reference, Stake};
 pub(crate) use stalls::Diagnosis;
 pub(crate) use stream::{Remaking, Waiting};
 pub(crate) use traces::{Trace, Whereabouts};
@@ -101,6 +101,8 @@ pub(crate) enum Event {
     Fetched,
     /// Some that one reader had yet to read are lost. [`Streams::take_missed`] says which.
     Missed,
+    /// This child holds a chunk in the place of one that is gone.
+    Claimed(crate::EngineId),
     Refused(Peer, &'static str),
 }
 
@@ -118,6 +120,8 @@ pub(crate) struct Streams {
     direct: bool,
     /// The longest that a run waits for an engine.
     engine_deadline: Time,
+    /// As in [`Settings`].
+    machine_life: Option<Time>,
     now: Time,
     outbox: Outbox,
     events: VecDeque<Event>,
@@ -151,9 +155,12 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub fn new(outbox: Outbox, settings: &Settings, now: Time) -> Self {
+        let mut shelf = Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now);
+        shelf.set_engine_life(settings.machine_life);
         Self {
             // Longer than a lease, so that data stays where it is while a reader's engine is given up.
-            shelf: Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now),
+            shelf,
+            machine_life: settings.machine_life,
             missed: Vec::new(),
             opened_parcel: None,
             shelf_usage: Usage::default(),

@@ -194,6 +194,9 @@ impl Streams {
         let loans = if let Downstream::Batch(batch) = &news { &batch.loans[..] } else { &[] };
         let borrowed: Vec<Reference> = loans.iter().map(|(_, loan)| self.shelf.borrow(from, loan)).collect();
         let Some(&id) = self.channels.get(&channel) else { return };
+        if self.streams[id].remaking != super::Remaking::Cheap {
+            self.shelf.note_costly(&borrowed);
+        }
         match news {
             Downstream::StartAt(pos) => {
                 self.close_channel(id);

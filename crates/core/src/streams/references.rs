@@ -1,11 +1,11 @@
 //! Joins the streams to the shelf: lends their cells, fetches what readers need, and drops what is void.
 
 use super::buffer::{Found, Part};
-use super::shelf::{News, Reference};
+use super::shelf::{News, Reference, Stake};
 use super::{Event, Reader, ReaderId, StreamId, Streams};
 use crate::checkpoints::{Pos, Span};
 use crate::wire::{Accepts, ChunkName, Note, Portion};
-use crate::{Action, ChunkId, EngineId, Peer};
+use crate::{Action, ChunkId, EngineId, Peer, Time};
 use offshoot_graph::{CachedPart, Piece};
 
 /// A stream is sent as bytes until it has this share of a chunk, so that a small result keeps no engine waiting.
@@ -169,6 +169,24 @@ impl Streams {
         self.shelf.recall(true);
     }
 
+    pub fn add_child(&mut self, peer: Peer) {
+        self.shelf.add_child(peer);
+    }
+
+    /// `seen` is the run's own figure. The user's counts too, if it is shorter.
+    pub fn set_engine_life(&mut self, seen: Option<Time>) {
+        self.shelf.set_engine_life(seen.into_iter().chain(self.machine_life).min());
+    }
+
+    /// Whether [`Self::review_cover`] is.
+    pub fn is_cover_due(&self) -> bool {
+        self.shelf.is_cover_due()
+    }
+
+    pub fn review_cover(&mut self, stake: Stake) {
+        self.shelf.review_cover(stake);
+    }
+
     pub fn on_gone(&mut self, engine: EngineId) {
         self.shelf.on_gone(engine);
         self.follow_shelf();
@@ -211,7 +229,7 @@ impl Streams {
         while (self.shelf.has_excess_cache() || self.spooled_bytes() > self.spool_quota() / 2)
             && self.shelf.evict(false)
         {}
-        self.shelf.set_has_room(!self.is_at_quota());
+        self.shelf.set_has_room(!self.is_at_quota(), !self.is_half_full());
         self.shelf.work(&mut self.outbox, self.usage.memory, !self.spool.is_idle());
         self.follow_shelf();
     }
@@ -227,6 +245,7 @@ impl Streams {
                 News::Missed(name) => self.missed.push(name),
                 News::Overflowed => has_overflowed = true,
                 News::Taken => has_taken = true,
+                News::Claimed(engine) => self.events.push_back(Event::Claimed(engine)),
             }
         }
         // There would be no more room for them the next time.

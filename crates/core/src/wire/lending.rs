@@ -107,4 +107,14 @@ pub(crate) enum Note {
     Silent(EngineId),
     /// From the holder of a long line: this engine is silent, or has withdrawn and may exit before your ask reaches it.
     Suspect(EngineId),
+    /// To a child: fetch a second copy of this if you have room. It isn't borrowed.
+    Keep(Box<Loan>),
+    /// To that child: the copy is of no more use.
+    Forget(ChunkName),
+    /// To a child: lend me this, if you have it.
+    Claim(ChunkName),
+    Claimed {
+        name: ChunkName,
+        is_lent: bool,
+    },
 }

@@ -755,6 +755,8 @@ pub(crate) enum FromRoot {
     },
     /// How many bytes of spare copies a second of work now pays for.
     CopyRate(u64),
+    /// How long the run's engines have lasted of late, if any has been lost.
+    EngineLife(Option<Time>),
     /// Whether to start no more items that would add to the run's events.
     EventsLag(bool),
     /// This child waits for an engine that is starting, so it doesn't stand still.

@@ -37,6 +37,7 @@ mod retrying;
 mod reusing;
 mod room;
 mod searching;
+mod second_copies;
 mod setbacks;
 mod settling;
 mod settling_items;

@@ -66,6 +66,9 @@ impl Shelf {
         let address = self.entries[&name].address.clone();
         self.cache_orders.keeps.extend(address.map(|address| Action::KeepCached { address, bytes: bytes.clone() }));
         self.store(name, bytes);
+        if self.entries[&name].lender.is_none() {
+            self.set_holder(name, self.me);
+        }
         self.deliver(name);
     }
 }

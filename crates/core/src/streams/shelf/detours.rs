@@ -18,6 +18,10 @@ const CANDIDATES_MAX: usize = 64;
 
 type Offsets = BTreeMap<(u64, EngineId), u64>;
 
+fn reach(logs: &Offsets, name: ChunkName) -> bool {
+    logs.get(&(name.log, name.engine)).is_some_and(|&it| it >= name.offset)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Detours {
     /// For each borrower and log, the highest offset that it has released.
@@ -33,6 +37,11 @@ impl Detours {
         if logs.len() > LOGS_A_BORROWER_MAX {
             logs.pop_first();
         }
+    }
+
+    /// The borrowers that may have a copy, the latest engines first.
+    pub fn may_have(&self, name: ChunkName) -> impl Iterator<Item = Peer> {
+        self.copies.values().rev().filter(move |(_, logs)| reach(logs, name)).map(|&(borrower, _)| borrower)
     }
 
     pub fn round(&self, holder: EngineId, now: Time) -> Option<Peer> {
@@ -54,13 +63,11 @@ impl Detours {
 impl Shelf {
     /// Tells a borrower who else may have the chunk. Borrowers are spread over those, and each gets another in turn.
     pub(super) fn suggest_detour(&mut self, to: Peer, name: ChunkName) {
-        let has_copy =
-            |logs: &BTreeMap<_, u64>| logs.get(&(name.log, name.engine)).is_some_and(|&it| it >= name.offset);
         let copies = &self.detours.copies;
         let Some((first, last)) = copies.keys().next().zip(copies.keys().next_back()) else { return };
         let start = first + to.id.wrapping_add(self.now.as_secs()) % (last - first).saturating_add(1);
         let mut others = copies.range(start..).chain(copies.range(..start)).take(CANDIDATES_MAX);
-        let found = others.find(|(other, (_, logs))| **other != to.id && has_copy(logs));
+        let found = others.find(|(other, (_, logs))| **other != to.id && reach(logs, name));
         if let Some((_, &(other, _))) = found {
             self.tell(to, Note::Detour { name, to: other });
         }

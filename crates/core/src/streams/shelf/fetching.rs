@@ -97,8 +97,8 @@ impl Fetches {
 }
 
 impl Shelf {
-    pub fn set_has_room(&mut self, has_room: bool) {
-        self.fetches.has_room = has_room;
+    pub fn set_has_room(&mut self, has_room: bool, has_spare_room: bool) {
+        (self.fetches.has_room, self.keeping.has_room) = (has_room, has_spare_room);
     }
 
     /// Gives the chunk's bytes, or has the stream served again once they are in memory.
@@ -165,6 +165,10 @@ impl Shelf {
 
     pub(super) fn start_fetches(&mut self, memory: u64, is_spilling: bool) {
         let buffer = self.limits.buffer_bytes;
+        let is_wanted = |it: &Fetches| !it.urgent.is_empty() || !it.recalled.is_empty();
+        if is_wanted(&self.fetches) && memory + self.fetches.bytes >= buffer / 16 * 15 {
+            self.put_off_copies();
+        }
         // A full memory that nothing is about to free must not starve the reader that would.
         while (self.fetches.bytes == 0 && !is_spilling)
             || (self.fetches.bytes < buffer / 4 && memory + self.fetches.bytes < buffer)
@@ -181,6 +185,9 @@ impl Shelf {
                 let detour = self.detours.round(entry.holder.id, self.now).filter(|_| entry.shared);
                 self.ask(name, detour, if detour.is_none() { Asking::MayRedirect } else { Asking::IfThere });
             }
+        }
+        if !is_wanted(&self.fetches) {
+            self.fetch_copies(memory);
         }
         if !self.fetches.recalled.is_empty() {
             self.fetches.review_soon(self.now);
@@ -289,6 +296,10 @@ impl Shelf {
         }
         self.cancel_fetch(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        // It was to be a second copy, so nobody will say where it is.
+        if entry.lender.is_none() && !self.cover.is_claiming(name) {
+            return self.remove(name);
+        }
         entry.fetch = Fetch::Lost;
         entry.lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
         self.fetches.lost.insert(name);

@@ -30,13 +30,18 @@ impl Shelf {
         self.refer(name, shared)
     }
 
-    pub fn lend(&mut self, reference: &Reference, to: Peer) -> Loan {
-        let entry = self.entries.get_mut(&reference.name).expect("a void chunk is in no stream");
+    pub(super) fn add_borrower(&mut self, name: ChunkName, to: Peer) {
+        let entry = self.entries.get_mut(&name).expect("a void chunk is in no stream");
         self.lent += usize::from(entry.borrowers.is_empty());
         entry
             .borrowers
             .replace(to.id, |old| Some(Party { peer: to, loans: old.map_or(1, |it| it.loans + 1), taken: false }));
         self.active_at = self.now;
+    }
+
+    pub fn lend(&mut self, reference: &Reference, to: Peer) -> Loan {
+        self.add_borrower(reference.name, to);
+        let entry = &self.entries[&reference.name];
         Loan {
             name: reference.name,
             span: entry.span,
@@ -53,13 +58,15 @@ impl Shelf {
     }
 
     pub fn borrow(&mut self, from: Peer, loan: &Loan) -> Reference {
-        let me = self.me.id;
+        let (me, is_claiming) = (self.me.id, self.cover.is_claiming(loan.name));
         let entry = self.entry(loan.clone());
         let is_own = entry.holder.id == me && (entry.is_here() || entry.may_be_in_cache());
         match &mut entry.lender {
             Some(lender) if lender.peer.id == from.id => (lender.loans, lender.taken) = (lender.loans + 1, false),
             // One lender is enough, and a second might be a borrower of ours.
-            lender if lender.is_some() || is_own => self.tell(from, Note::Release { name: loan.name, loans: 1 }),
+            lender if lender.is_some() || is_claiming || is_own => {
+                self.tell(from, Note::Release { name: loan.name, loans: 1 })
+            }
             lender => (*lender, entry.holder) = (Some(Party { peer: from, loans: 1, taken: false }), loan.holder),
         }
         self.refer(loan.name, loan.shared)
@@ -104,7 +111,7 @@ impl Shelf {
         }
     }
 
-    fn set_holder(&mut self, name: ChunkName, holder: Peer) {
+    pub(super) fn set_holder(&mut self, name: ChunkName, holder: Peer) {
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         if std::mem::replace(&mut entry.holder, holder) != holder {
             Vec::from_iter(entry.borrowers.peers())
@@ -115,13 +122,14 @@ impl Shelf {
     }
 
     pub(super) fn on_void(&mut self, from: EngineId, name: ChunkName) {
-        if self.is_lender(from, name) {
+        if self.is_lender(from, name) && !self.claim(name) {
             self.lose_lender(name);
         }
     }
 
     /// From now on the chunk is this engine's own, or nobody's.
     pub(super) fn lose_lender(&mut self, name: ChunkName) {
+        self.drop_cover(name);
         let entry = self.entries.get_mut(&name).expect("the chunk exists");
         (entry.lender, entry.recalled) = (None, false);
         if !entry.is_here() {

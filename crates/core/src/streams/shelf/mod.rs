@@ -3,7 +3,8 @@
 //!
 //! - A loan goes wherever the data would have gone, so order, credit, barriers and rollbacks work as they do for bytes.
 //! - Each engine on the way has one *lender*, and keeps the chunk for its *borrowers* until they release it.
-//! - A chunk is *void* only on its lender's word, or when that is gone. It then leaves a gap, like a lost page.
+//! - A chunk is *void* only on its lender's word, or when that is gone, and if it has no [second copy](second_copies).
+//!   It then leaves a gap, like a lost page.
 //! - A holder sends a shared chunk once. It points each later engine to the one before, so they form a line.
 
 mod borrowers;
@@ -14,6 +15,7 @@ mod fetching;
 mod lines;
 mod loans;
 mod pace;
+mod second_copies;
 mod serving;
 mod slices;
 mod storing;
@@ -25,6 +27,7 @@ use crate::wire::{Body, ChunkName, Loan, Note};
 use crate::{EngineId, Limits, Peer, Time};
 use bytes::Bytes;
 use fetching::{Fetch, Fetches};
+pub(crate) use second_copies::Stake;
 use serving::Serving;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
@@ -80,6 +83,8 @@ struct Entry {
     shared: bool,
     /// Whether it has been read from a stream that many read.
     is_spread: bool,
+    /// Whether making it again would take a command.
+    is_costly: bool,
     /// As in a [`Loan`], and whether this engine has found nothing there.
     address: Option<Bytes>,
     has_missed_cache: bool,
@@ -139,6 +144,8 @@ pub(super) enum News {
     Overflowed,
     /// Some chunks that were unread no longer depend on another engine.
     Taken,
+    /// This child holds a chunk in another's place.
+    Claimed(EngineId),
 }
 
 pub(super) struct Shelf {
@@ -161,6 +168,8 @@ pub(super) struct Shelf {
     fetches: Fetches,
     cache_orders: cached::CacheOrders,
     detours: detours::Detours,
+    cover: second_copies::Cover,
+    keeping: second_copies::Keeping,
     serving: Serving,
     lines: lines::Lines,
     storage: Storage,
@@ -186,6 +195,8 @@ impl Shelf {
             fetches,
             cache_orders: Default::default(),
             detours: Default::default(),
+            cover: Default::default(),
+            keeping: Default::default(),
             serving,
             lines,
             storage,
@@ -214,7 +225,11 @@ impl Shelf {
 
     /// Whether it keeps track of as many chunks as it should.
     pub fn is_crowded(&self) -> bool {
-        (self.entries.len() - self.storage.cached.len()) as u64 * self.entry_bytes() >= self.limits.buffer_bytes / 8
+        self.tracked_bytes() >= self.limits.buffer_bytes / 8
+    }
+
+    fn tracked_bytes(&self) -> u64 {
+        (self.entries.len() - self.storage.cached.len()) as u64 * self.entry_bytes()
     }
 
     pub fn contains(&self, name: ChunkName) -> bool {
@@ -257,6 +272,7 @@ impl Shelf {
     pub fn poll_timeout(&self) -> Option<Time> {
         [self.fetches.poll_timeout(), self.serving.poll_timeout(), self.lines.poll_timeout(), self.recall_due()]
             .into_iter()
+            .chain([self.cover.poll_timeout()])
             .flatten()
             .min()
     }
@@ -308,12 +324,18 @@ impl Shelf {
             Note::InLineOf(holder) => self.lines.note_member_elsewhere(from.id, holder),
             Note::Silent(engine) => self.bypass(engine),
             Note::Suspect(engine) => self.on_suspect(engine),
+            Note::Keep(loan) => self.on_keep(*loan),
+            Note::Forget(name) => self.stop_keeping(name),
+            Note::Claim(name) => self.on_claim(from, name),
+            Note::Claimed { name, is_lent: true } => self.on_granted_claim(from, name),
+            Note::Claimed { name, is_lent: false } => self.on_refused_claim(from.id, name),
         }
     }
 
     pub fn on_gone(&mut self, engine: EngineId) {
         self.notes.remove(&engine);
         self.detours.forget(engine);
+        self.forget_child(engine);
         self.stop_serving(engine);
         self.stop_fetching_from(engine);
         self.end_loans_with(engine);
@@ -335,6 +357,7 @@ impl Shelf {
             holder,
             shared,
             is_spread: false,
+            is_costly: false,
             address,
             has_missed_cache: false,
             held: Weak::new(),
@@ -378,9 +401,11 @@ impl Shelf {
         // With its own copy this engine needs no lender, and the holder can drop its. Borrowers would have to move too.
         let is_adopted = entry.is_here() && (entry.recalled || entry.borrowers.is_empty());
         if let Some(lender) = entry.lender.take_if(|_| is_adopted || (!is_referred_to && entry.askers.is_empty())) {
+            let is_yet_to_keep = !entry.is_here() && self.keeping.has(name);
+            entry.recalled = false;
             self.tell(lender.peer, Note::Release { name, loans: lender.loans });
             self.news.push(News::Taken);
-            return self.lose_lender(name);
+            return if is_yet_to_keep { self.drop_cover(name) } else { self.lose_lender(name) };
         }
         // A reader may start late, and its holder must then keep the chunk from being evicted.
         if let Some(lender) = entry.lender.as_mut().filter(|lender| lender.taken == is_unread) {
@@ -392,13 +417,15 @@ impl Shelf {
         if !is_unread || entry.is_here() {
             self.news.push(News::Taken);
         }
-        let is_cached = entry.shared && entry.is_here() && !self.is_closing;
+        let is_cached = (entry.shared && entry.is_here() && !self.is_closing) || self.keeping.has(name);
         if is_referred_to || entry.is_asked_for() || is_cached { self.rank(name) } else { self.remove(name) }
     }
 
     fn remove(&mut self, name: ChunkName) {
         self.cancel_fetch(name);
         self.discard(name);
+        self.drop_cover(name);
+        self.stop_keeping(name);
         let entry = self.entries.remove(&name).expect("the chunk exists");
         self.lent -= usize::from(!entry.borrowers.is_empty());
         entry.borrowers.peers().for_each(|borrower| self.tell(borrower, Note::Void(name)));

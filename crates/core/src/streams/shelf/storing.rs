@@ -173,8 +173,8 @@ impl Shelf {
     pub fn drop_spent(&mut self) -> bool {
         let is_spent =
             |name: &ChunkName| matches!(self.entries[name], Entry { rank: Rank::Cached(_), is_passed_on: true, .. });
-        let next =
-            self.storage.unsaved.values().next().copied().filter(|name| !self.storage.expects_items && is_spent(name));
+        let is_kept = |name| self.storage.expects_items || self.keeping.has(name);
+        let next = self.storage.unsaved.values().next().copied().filter(|name| is_spent(name) && !is_kept(*name));
         next.map(|name| self.lose_unless_wanted(name)).is_some()
     }
 
