@@ -2,7 +2,7 @@
 
 use super::node::Node;
 use super::scope::Site;
-use super::{Execution, State};
+use super::{Execution, NodeId, Parent, State};
 use crate::plan::{Contents, reads};
 use crate::streams::Stake;
 
@@ -17,6 +17,10 @@ fn is_entangled(node: &Node) -> bool {
 
 pub(super) fn of(execution: &Execution) -> Stake {
     let mut stake = Stake::default();
+    let around = |&id: &NodeId| match execution.frames[execution.nodes[id].frame].parent {
+        Parent::Scope { node, .. } | Parent::Item { node, .. } => Some(node),
+        Parent::Run(_) | Parent::Guest(_) => None,
+    };
     for (id, node) in execution.nodes.iter().filter(|(_, it)| !it.worked.is_zero() && !it.frozen) {
         // The work of a frame counts once: in its steps while it runs, and then in the step that it is the inside of.
         let is_open = !node.done && matches!(&node.state, State::Scope(it) if matches!(it.site, Site::Here(_)));
@@ -25,7 +29,7 @@ pub(super) fn of(execution: &Execution) -> Stake {
             continue;
         }
         let share = if let State::Each(each) = &node.state { each.unacknowledged_share() } else { 1.0 };
-        if is_entangled(node) {
+        if std::iter::successors(Some(id), around).any(|it| is_entangled(&execution.nodes[it])) {
             stake.joint += node.worked.mul_f64(share);
         } else if node.step().contents.has(Contents::HAND_OFF) {
             stake.several += node.worked.mul_f64(share);

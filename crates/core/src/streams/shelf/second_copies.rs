@@ -285,12 +285,12 @@ impl Shelf {
         }
     }
 
-    /// Only with memory that nothing else is about to need.
+    /// Only with memory that is free, or is being spilled and holds no producer back.
     pub(super) fn fetch_copies(&mut self, memory: u64) {
         self.keeping.coming.retain(|name| self.entries.get(name).is_some_and(|it| it.fetch != Fetch::No));
         let buffer = self.limits.buffer_bytes;
         while self.fetches.bytes <= buffer / 16
-            && memory + self.fetches.bytes < buffer / 8 * 7
+            && memory + self.fetches.bytes < buffer / 16 * 11
             && let Some(name) = self.keeping.waiting.pop_front()
         {
             let is_lacking = |it: &Entry| !it.is_here() && matches!(it.fetch, Fetch::No | Fetch::Queued);
