@@ -1,6 +1,6 @@
 //! What the commands of one engine share, each with its limit.
 
-use crate::attempt::{FolderLine, IdleWorkers, Meters, SpareFolders};
+use crate::attempt::{Brevity, FolderLine, IdleWorkers, Meters, SpareFolders};
 use crate::guard::Guard;
 use crate::runner::lock;
 use crate::shortage::Activity;
@@ -36,6 +36,7 @@ pub struct Resources {
     pub activity: Activity,
     pub workers: IdleWorkers,
     pub meters: Meters,
+    pub brevity: Brevity,
     pub spare_folders: SpareFolders,
     /// Ends the engine, if its work could go to another machine.
     pub leave_host: OnceLock<fn(offshoot_graph::Lack, &str)>,
@@ -82,6 +83,7 @@ impl Resources {
             activity,
             workers,
             meters: Meters::default(),
+            brevity: Brevity::default(),
             last_forms: Mutex::new((Vec::new(), crate::SecretForms::new(&[]).into())),
             spare_folders: SpareFolders::default(),
             leave_host: OnceLock::new(),

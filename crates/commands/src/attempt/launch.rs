@@ -59,6 +59,8 @@ const INHERITED_OUTSIDE: &[&str] = &[
 pub struct Launched {
     pub process: Arc<Process>,
     pub pid: u32,
+    /// If so, it has most likely ended already.
+    pub is_brief: bool,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
@@ -115,10 +117,12 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
             .map_or(Ok(()), |cause| Err(not_started(cause)))?;
     }
     attempt.note_launch(step).await;
-    let _turn = attempt.guard.turn_to_start().await;
+    let brief_turn = attempt.resources.brevity.turn_for(spec);
+    let is_brief = brief_turn.is_some();
+    let _turn = if is_brief { brief_turn } else { attempt.guard.turn_to_start().await };
     let mut shortage = Shortage::new(&attempt.resources.activity);
     while !attempt.abandoned.initialized() {
-        match try_launch(attempt, folder, step, argv).await? {
+        match try_launch(attempt, folder, (step, argv), is_brief).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
                 if step == spec.fed_step() {
@@ -154,7 +158,12 @@ pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
 }
 
 /// The inner error is a shortage, or the system's reason for not starting the program.
-async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<io::Result<Launched>> {
+async fn try_launch(
+    attempt: &Attempt,
+    folder: &Folder,
+    (step, argv): (usize, &[Bytes]),
+    is_brief: bool,
+) -> Step<io::Result<Launched>> {
     let (spec, mut named) = (&attempt.spec, Vec::new());
     for name in spec.pipes.iter().filter(|_| step == spec.fed_step()) {
         let path = folder.work().join(name);
@@ -167,7 +176,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let mut timer = Timer::new(attempt.is_sandboxed());
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
-    let launch = Launch { has_mount_device: mount_device.is_some(), ..describe(attempt, step, argv, folder) };
+    let launch = Launch { has_mount_device: mount_device.is_some(), is_brief, ..describe(attempt, step, argv, folder) };
     let pipes = Pipes::new(attempt, step, named, &mut timer).and_then(|mut pipes| {
         pipes.ends.extend(mount_device.transpose()?);
         Ok(pipes)
@@ -180,7 +189,7 @@ async fn try_launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
-    Ok(started.map(|pid| Launched { process, pid, inputs, outputs, timer: timer.for_process(pid) }))
+    Ok(started.map(|pid| Launched { process, pid, is_brief, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {
@@ -200,7 +209,7 @@ impl Pipes {
             let (pipe, end) = PipeReader::new()?;
             let pipe = Arc::new(pipe);
             timer.watch_output(&pipe);
-            pipes.outputs.push(Output { name, pipe, logged, step, transcript: None });
+            pipes.outputs.push(Output { name, pipe, logged, step, transcript: None, printed: Arc::default() });
             pipes.ends.push(end);
         }
         let stdin = stdin.map(|stdin| (None, stdin));
@@ -311,5 +320,6 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         awaited,
         awaits_daemons,
         read,
+        is_brief: false,
     }
 }

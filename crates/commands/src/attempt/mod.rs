@@ -4,6 +4,7 @@
 //! no buffer while it waits.
 
 mod attaching;
+mod brevity;
 mod checkpoint;
 mod diagnosis;
 mod disk;
@@ -41,6 +42,7 @@ mod timeout;
 mod vetting;
 mod worker;
 
+pub use brevity::Brevity;
 pub use disk::make_own_disk;
 pub use feeds::Feed;
 pub use lasting::FolderLine;

@@ -13,6 +13,7 @@ use offshoot_graph::{CommandEvent, CommandOutput, Piece};
 use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::sync::Mutex;
 
@@ -27,6 +28,8 @@ pub struct Output {
     pub step: usize,
     /// If it is read, and the command has `checkpoint_files`.
     pub transcript: Option<Arc<Transcript>>,
+    /// Counts its bytes, until they come fast enough for [`Gathering`].
+    pub printed: Arc<AtomicUsize>,
 }
 
 /// What is kept of the bytes for the log.
@@ -149,6 +152,7 @@ impl Output {
             None => self.pipe.read(bytes_max)?.into(),
         };
         let length = data.len();
+        self.printed.fetch_add(length, Ordering::Relaxed);
         if length == 0 {
             return Err(io::Error::other("another process read its output"));
         }

@@ -1,7 +1,9 @@
 //! Runs an attempt's processes, one step after another, and judges how each ended.
 
+use super::brevity::Trial;
 use super::folder::Folder;
 use super::launch::{Launched, launch, remove_pipes};
+use super::output::Output;
 use super::services::Services;
 use super::timeout::Timer;
 use super::{Attempt, Feeds, Reads, Step};
@@ -9,16 +11,34 @@ use crate::guard::{CutOff, Exit, Process};
 use crate::script;
 use bytes::Bytes;
 use offshoot_graph::{CommandEvent, CommandOutcome, Standing};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 /// They may still carry what a step has left in its pipes.
-type PipeTasks = JoinSet<Step<()>>;
+#[derive(Default)]
+pub struct PipeTasks {
+    spawned: JoinSet<Step<()>>,
+    /// Those of a brief command, which have yet to begin. Most end without waiting, and so need no task.
+    unbegun: Vec<Pin<Box<dyn Future<Output = Step<()>> + Send>>>,
+}
 
-pub async fn drain(tasks: PipeTasks) -> Step<()> {
-    tasks.join_all().await.into_iter().collect()
+pub async fn drain(PipeTasks { mut spawned, unbegun }: PipeTasks) -> Step<()> {
+    let mut results = Vec::new();
+    for mut carrying in unbegun {
+        match poll_once(carrying.as_mut()).await {
+            Poll::Ready(result) => results.push(result),
+            Poll::Pending => _ = spawned.spawn(carrying),
+        }
+    }
+    results.into_iter().chain(spawned.join_all().await).collect()
+}
+
+async fn poll_once<T>(mut work: Pin<&mut (impl Future<Output = T> + ?Sized)>) -> Poll<T> {
+    std::future::poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await
 }
 
 /// The status and the cause of a failure that is the step's own, and not its engine's.
@@ -41,7 +61,7 @@ impl Attempt {
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>; 2],
     ) -> (Step<i64>, PipeTasks) {
-        let (mut services, mut tasks) = (Services::default(), JoinSet::new());
+        let (mut services, mut tasks) = (Services::default(), PipeTasks::default());
         let run = async {
             let ran = async {
                 services.start(self, folder).await?;
@@ -139,19 +159,29 @@ impl Attempt {
     ) -> Step<i64> {
         let is_dated = self.spec.check.is_none() && self.spec.emit_when.is_some() && !self.spec.later_steps.is_empty();
         let began = if is_dated { Some(Box::pin(self.next_tick(folder)).await?) } else { None };
-        let Launched { process, inputs, outputs, timer, .. } = match launch(self, folder, step, argv).await {
-            Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
-            launched => launched?,
-        };
+        let trial = Trial::begin();
+        let Launched { process, is_brief, inputs, mut outputs, timer, .. } =
+            match launch(self, folder, step, argv).await {
+                Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
+                launched => launched?,
+            };
         let unread = crate::runner::lock(&self.unread_stdin).take().map(|feeds| *feeds);
         for (input, feeds) in inputs.into_iter().zip(feeds.into_iter().chain(unread)) {
-            tasks.spawn(input.run(self.clone(), step, process.clone(), feeds));
+            tasks.spawned.spawn(input.run(self.clone(), step, process.clone(), feeds));
         }
-        for (mut output, reads) in outputs.into_iter().zip(reads) {
+        for output in &mut outputs {
             output.logged |= self.muted.initialized();
-            tasks.spawn(output.run(self.clone(), reads.clone()));
+            trial.watch(output);
         }
-        let result = self.await_result(folder, (step, argv), &process, timer).await;
+        let mut verdict = pin!(self.await_result(folder, (step, argv), &process, timer));
+        let early = if is_brief { poll_once(verdict.as_mut()).await } else { Poll::Pending };
+        let carry = |(output, reads): (Output, &Arc<_>)| output.run(self.clone(), Arc::clone(reads));
+        if early != Poll::Ready(Ok(0)) {
+            outputs.drain(..).zip(reads).for_each(|output| _ = tasks.spawned.spawn(carry(output)));
+        }
+        let result = if let Poll::Ready(result) = early { result } else { verdict.await };
+        self.resources.brevity.note(&self.spec, &trial, &outputs);
+        tasks.unbegun.extend(outputs.into_iter().zip(reads).map(|output| Box::pin(carry(output)) as _));
         self.conclude_step(step, &result);
         if let Some(began) = began.filter(|_| result == Ok(0)) {
             let ended = Box::pin(self.next_tick(folder)).await?;

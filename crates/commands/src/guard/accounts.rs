@@ -1,11 +1,13 @@
 //! The cgroups of a guard's attempts. An attempt's steps, services and probes share one.
 
 use super::protocol::{Account, Breach};
+use super::standbys::Standbys;
 use offshoot_graph::{Limits, Usage};
-use offshoot_os::supervise::{Allotment, Cgroup, Refusal};
+use offshoot_os::supervise::{Allotment, Cgroup, ProcessTrees, Refusal, Standby};
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::io;
+use std::time::Duration;
 
 /// With less, the kernel refuses to start a program, which would look like a shortage of the machine's.
 const MEMORY_BYTES_MIN: u64 = 1 << 20;
@@ -13,6 +15,9 @@ const MEMORY_BYTES_MIN: u64 = 1 << 20;
 #[derive(Default)]
 pub struct Accounts {
     open: HashMap<u64, Open>,
+    standbys: Standbys,
+    /// The limits of the brief attempts that have just been closed.
+    standbys_due: Vec<Limits>,
     /// The commands that asked for the same share it.
     allotments: HashMap<Limits, Allotment>,
 }
@@ -23,13 +28,64 @@ struct Open {
     /// How many of its commands have yet to be reported. A worker outlasts its attempt.
     commands: usize,
     is_closed: bool,
+    is_brief: bool,
     /// One that failed may have been killed through its cgroup, which is then of no more use.
     has_failed: bool,
     /// Once it has one, all of it has been killed.
     breach: Option<Breach>,
 }
 
+impl Open {
+    fn new(cgroup: Cgroup, limits: Limits) -> Self {
+        Self { cgroup, limits, commands: 0, is_closed: false, is_brief: false, has_failed: false, breach: None }
+    }
+}
+
 impl Accounts {
+    /// Gives a standby if the attempt has no cgroup yet. It then has that one's, and [`Self::start_in_own`] follows.
+    pub fn take_standby(&mut self, account: Account, suits: impl Fn(&Standby) -> bool) -> Option<Standby> {
+        let Entry::Vacant(new) = self.open.entry(account.tag) else { return None };
+        let (cgroup, standby) = self.standbys.take(account.limits, suits)?;
+        new.insert(Open::new(cgroup, account.limits));
+        Some(standby)
+    }
+
+    /// As [`Self::start`], for an attempt whose cgroup is known to stand.
+    pub fn start_in_own<T>(&mut self, tag: u64, start: impl FnOnce(&Cgroup) -> io::Result<T>) -> io::Result<T> {
+        let open = self.open.get_mut(&tag).expect("it has a cgroup");
+        start(&open.cgroup).inspect(|_| open.commands += 1)
+    }
+
+    pub fn note_brief(&mut self, tag: u64) {
+        self.open.entry(tag).and_modify(|open| open.is_brief = true);
+    }
+
+    pub fn has_standbys(&self) -> bool {
+        !self.standbys.is_empty()
+    }
+
+    /// Makes the standbys that are due, and ends those that have waited too long.
+    pub fn tend_standbys(&mut self, trees: &mut ProcessTrees, now: Duration) {
+        for limits in std::mem::take(&mut self.standbys_due) {
+            let allotment = self.allotments.get_mut(&limits).filter(|_| !self.standbys.is_full());
+            let Some(cgroup) = allotment.and_then(|it| it.add(limits.processes()).ok()) else { continue };
+            match trees.stand_by(&cgroup) {
+                Some(standby) => self.standbys.add(limits, cgroup, standby, now),
+                None => self.recycle(limits, cgroup),
+            }
+        }
+        self.end_standbys(now);
+    }
+
+    /// Those whose time is up by then.
+    pub fn end_standbys(&mut self, time: Duration) {
+        self.standbys.review(time).into_iter().for_each(|(limits, cgroup)| self.recycle(limits, cgroup));
+    }
+
+    fn recycle(&mut self, limits: Limits, cgroup: Cgroup) {
+        self.allotments.get_mut(&limits).expect("it gave the cgroup").recycle(cgroup);
+    }
+
     /// Starts one of the attempt's commands. [`Self::note_end`] must follow if it succeeds.
     pub fn start<T>(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<T>) -> io::Result<T> {
         let Account { tag, limits } = account;
@@ -39,19 +95,15 @@ impl Accounts {
             Entry::Vacant(new) => new.insert(Allotment::create(tag, limits.cpus, memory)?),
         };
         allotment.make_again_if_removed(tag, limits.cpus, memory)?;
-        let open = match self.open.entry(tag) {
+        match self.open.entry(tag) {
             Entry::Occupied(mut known) => {
                 if known.get().cgroup.is_removed() {
                     known.get_mut().cgroup = allotment.add(limits.processes())?;
                 }
-                known.into_mut()
             }
-            Entry::Vacant(new) => {
-                let cgroup = allotment.add(limits.processes())?;
-                new.insert(Open { cgroup, limits, commands: 0, is_closed: false, has_failed: false, breach: None })
-            }
-        };
-        start(&open.cgroup).inspect(|_| open.commands += 1)
+            Entry::Vacant(new) => _ = new.insert(Open::new(allotment.add(limits.processes())?, limits)),
+        }
+        self.start_in_own(tag, start)
     }
 
     /// If the kernel has refused the attempt something, all of it is killed.
@@ -106,8 +158,11 @@ impl Accounts {
         match self.open.get_mut(&tag) {
             Some(open) if open.commands > 0 => open.is_closed = true,
             _ => {
-                if let Some(Open { cgroup, limits, has_failed: false, breach: None, .. }) = self.open.remove(&tag) {
-                    self.allotments.get_mut(&limits).expect("it gave the cgroup").recycle(cgroup);
+                if let Some(Open { cgroup, limits, is_brief, has_failed: false, breach: None, .. }) =
+                    self.open.remove(&tag)
+                {
+                    self.recycle(limits, cgroup);
+                    self.standbys_due.extend(is_brief.then_some(limits));
                 }
             }
         }

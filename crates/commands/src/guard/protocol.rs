@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io;
 use std::time::Duration;
 
+/// How long the report of a brief command's start may wait for that of its end.
+pub const BRIEF_TIME_MAX: Duration = Duration::from_millis(10);
+
 /// Commands are known by a tag, which every process that they start carries.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -100,6 +103,8 @@ pub struct Launch {
     pub awaits_daemons: bool,
     /// Whether its `stdout` is read, and its `stderr`.
     pub read: [bool; 2],
+    /// It is expected to end within [`BRIEF_TIME_MAX`], and another like it to follow.
+    pub is_brief: bool,
 }
 
 /// Which of the processes that a command leaves must end by themselves, besides those that hold an output which is read or

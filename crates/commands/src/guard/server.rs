@@ -3,7 +3,7 @@
 use super::accounts::Accounts;
 use super::freezing::{Frost, Wards};
 use super::leftovers::{Leftovers, Verdict};
-use super::protocol::{Awaited, CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
+use super::protocol::{Awaited, BRIEF_TIME_MAX, CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
 use super::stopping::LaterStages;
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
@@ -101,6 +101,10 @@ struct Server {
 #[derive(Default)]
 struct Running {
     account: u64,
+    /// Until then the report of its start may wait for that of its end.
+    brief_until: Option<Duration>,
+    /// Its process's id, while that report waits.
+    unreported_pid: Option<u32>,
     input_writers: Vec<Option<PipeEnd>>,
     /// Held so that no read of a mounted file fails if the engine dies.
     mount_device: Option<PipeEnd>,
@@ -160,6 +164,8 @@ impl Server {
             Vec::from_iter(self.commands.keys().copied()).into_iter().for_each(|tag| self.end_if_refused(tag));
         }
         self.sweep();
+        self.report_late_starts();
+        self.accounts.tend_standbys(&mut self.trees, now());
         let is_frozen = |command: &Running| self.wards.frost(command.account) == Frost::Frozen;
         if let Some(question) = self.hold_question.take_if(|_| self.commands.values().all(is_frozen)) {
             self.report(question, Report::Still);
@@ -243,7 +249,9 @@ impl Server {
             _ if self.wards.must_stand_still(command.account, now) => Duration::ZERO,
             _ => running,
         });
-        waits.chain((!self.postponed.is_empty()).then_some(SWEEP_PERIOD)).min()
+        let briefs = self.commands.values().filter_map(|command| Some(command.brief_until?.saturating_sub(now)));
+        let has_chores = !self.postponed.is_empty() || self.accounts.has_standbys();
+        waits.chain(briefs).chain(has_chores.then_some(SWEEP_PERIOD)).min()
     }
 
     /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the
@@ -350,14 +358,24 @@ impl Server {
         let command = (command, StandardEnds { input, output, errors });
         let entrance =
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
-        let spawn = |cgroup: &_| self.trees.spawn(tag, command, cgroup, launch.mount_namespace.as_deref(), entrance);
-        let starting = self.accounts.start(launch.account, spawn)?;
-        let account = launch.account.tag;
+        let (account, namespace) = (launch.account.tag, launch.mount_namespace.as_deref());
+        let is_plain = entrance.is_none() && namespace.is_none();
+        let starting =
+            match self.accounts.take_standby(launch.account, |it| is_plain && it.could_run(launch.arguments.len())) {
+                Some(standby) => self.accounts.start_in_own(account, |_| self.trees.spawn_as(standby, tag, command))?,
+                None => {
+                    self.accounts.start(launch.account, |it| self.trees.spawn(tag, command, it, namespace, entrance))?
+                }
+            };
+        if launch.is_brief && is_plain {
+            self.accounts.note_brief(account);
+        }
         let input_writers = ends.map(Some).collect();
         self.commands.insert(
             tag,
             Running {
                 account,
+                brief_until: launch.is_brief.then(|| now() + BRIEF_TIME_MAX),
                 input_writers,
                 mount_device,
                 pipes,
@@ -379,8 +397,24 @@ impl Server {
                 self.accounts.note_end(account, true);
                 self.forget_if_closed(account);
             }
-            self.report(tag, started.map_or_else(|error| not_started(&error), |pid| Report::Started { pid }));
+            match (started, self.commands.get_mut(&tag)) {
+                (Ok(pid), Some(command)) if command.brief_until.is_some() => command.unreported_pid = Some(pid),
+                (Ok(pid), _) => self.report(tag, Report::Started { pid }),
+                (Err(error), _) => self.report(tag, not_started(&error)),
+            }
         }
+    }
+
+    /// Of the commands that have turned out not to be brief.
+    fn report_late_starts(&mut self) {
+        let (now, mut late) = (now(), Vec::new());
+        for (&tag, command) in &mut self.commands {
+            if command.brief_until.is_some_and(|until| until <= now) || command.is_ending() {
+                command.brief_until = None;
+                late.extend(command.unreported_pid.take().map(|pid| (tag, pid)));
+            }
+        }
+        late.into_iter().for_each(|(tag, pid)| self.report(tag, Report::Started { pid }));
     }
 
     fn lose_all_but(&mut self, is_spared: impl Fn(&Wards, u64) -> bool) {
@@ -501,8 +535,10 @@ impl Server {
             outlasted_grace,
             has_stopped_reader,
             survivor,
+            unreported_pid,
             ..
         } = self.commands.remove(&tag).expect("it is ending");
+        unreported_pid.into_iter().for_each(|pid| self.report(tag, Report::Started { pid }));
         let (breach, usage) = (self.accounts.judge(account), self.accounts.note_end(account, status != Some(0)));
         self.forget_if_closed(account);
         self.report(account, Report::Used(usage));
@@ -537,6 +573,13 @@ impl Server {
             std::thread::sleep(LAST_SWEEP_PERIOD);
             self.sweep();
         }
+        let given_up_at = now() + KILL_PATIENCE;
+        self.accounts.end_standbys(Duration::MAX);
+        while self.accounts.has_standbys() && now() < given_up_at {
+            std::thread::sleep(LAST_SWEEP_PERIOD);
+            self.accounts.end_standbys(Duration::MAX);
+        }
+        self.trees.reap();
         self.trees.survey();
         self.trees.kill_strays();
         if let Some(folder) = &self.folder {

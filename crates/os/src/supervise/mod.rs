@@ -47,7 +47,7 @@ pub use system::line::{EngineLine, GuardLine};
 #[cfg(target_os = "linux")]
 pub use system::network::check_firewall;
 pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWatch, PipeWriter};
-pub use system::trees::{ProcessTrees, kill_tagged, tree_cpu_time};
+pub use system::trees::{ProcessTrees, Standby, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
 pub use tether::{lend, run_tethered};
 

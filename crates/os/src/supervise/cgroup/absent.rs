@@ -14,6 +14,32 @@ pub struct Spawners {}
 pub enum Spawner {}
 #[cfg(unix)]
 pub enum Birth {}
+#[cfg(unix)]
+pub enum WaitingChild {}
+
+#[cfg(unix)]
+impl WaitingChild {
+    pub fn could_run(&self, _arguments: usize) -> bool {
+        match *self {}
+    }
+
+    pub fn living(&self) -> Option<rustix::process::Pid> {
+        match *self {}
+    }
+
+    pub fn kill(&self) {
+        match *self {}
+    }
+
+    pub fn run(
+        self,
+        _: &std::process::Command,
+        _: crate::supervise::StandardEnds,
+        _before_exec: impl Fn() -> io::Result<()>,
+    ) -> io::Result<(rustix::process::Pid, crate::supervise::Starting)> {
+        match self {}
+    }
+}
 
 #[cfg(unix)]
 impl Birth {
@@ -67,9 +93,19 @@ impl Cgroup {
         spawner: &Spawner,
         _: &std::process::Command,
         _: crate::supervise::StandardEnds,
+        _set_apart: impl Fn() -> io::Result<()>,
         _before_exec: impl Fn() -> io::Result<()>,
     ) -> io::Result<(Birth, crate::supervise::Starting, Vec<std::os::fd::OwnedFd>)> {
         match *spawner {}
+    }
+
+    #[cfg(unix)]
+    pub(in crate::supervise) fn spawn_waiting(
+        &self,
+        _: &mut Spawners,
+        _set_apart: impl Fn() -> io::Result<()>,
+    ) -> Option<WaitingChild> {
+        None
     }
 
     pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {

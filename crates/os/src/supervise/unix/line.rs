@@ -60,8 +60,10 @@ impl GuardLine {
         let mut sent = 0;
         while sent < frame.len() {
             let ends = if sent == 0 { ends } else { &[] };
-            sent +=
-                self.socket.async_io(Interest::WRITABLE, || send_with_ends(&self.socket, &frame[sent..], ends)).await?;
+            sent += self
+                .socket
+                .async_io(Interest::WRITABLE, || PipeEnd::send_all(ends, &self.socket, &frame[sent..]))
+                .await?;
         }
         Ok(())
     }
@@ -69,7 +71,7 @@ impl GuardLine {
     /// Gives whether it has sent the message. It may come at any time but during the [`Self::send`] of a long one.
     pub fn try_send(&self, bytes: &[u8], ends: &[PipeEnd]) -> bool {
         let frame = frame::encode(bytes, &vec![0; ends.len()]);
-        frame.len() <= self.whole_bytes_max && send_with_ends(&self.socket, &frame, ends).is_ok()
+        frame.len() <= self.whole_bytes_max && PipeEnd::send_all(ends, &self.socket, &frame).is_ok()
     }
 
     /// Fails once the guard is gone. `inbox` holds what has arrived of later messages.
@@ -90,14 +92,17 @@ impl GuardLine {
     }
 }
 
-fn send_with_ends(socket: impl AsFd, bytes: &[u8], ends: &[PipeEnd]) -> io::Result<usize> {
-    let descriptors: Vec<_> = ends.iter().map(|end| end.0.as_fd()).collect();
-    let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    if !ends.is_empty() && !control.push(SendAncillaryMessage::ScmRights(&descriptors)) {
-        return Err(io::Error::other("too many pipes for one message"));
+impl PipeEnd {
+    /// Gives how many of the bytes have gone, which the ends go with.
+    pub(in crate::supervise) fn send_all(ends: &[Self], socket: impl AsFd, bytes: &[u8]) -> io::Result<usize> {
+        let descriptors: Vec<_> = ends.iter().map(|end| end.0.as_fd()).collect();
+        let mut space = [MaybeUninit::uninit(); CONTROL_BYTES];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        if !ends.is_empty() && !control.push(SendAncillaryMessage::ScmRights(&descriptors)) {
+            return Err(io::Error::other("too many pipes for one message"));
+        }
+        Ok(rustix::net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::empty())?)
     }
-    Ok(rustix::net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, SendFlags::empty())?)
 }
 
 /// The guard's side. It never waits for the engine, which may be frozen.
@@ -147,11 +152,14 @@ impl EngineLine {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
+        let may_have_signal = CHILD_SIGNAL.load(Ordering::SeqCst) || !watched[1].revents().is_empty();
         let are_quiet = Vec::from_iter(watched[2..].iter().map(|pipe| pipe.revents().is_empty()));
         for (start, is_quiet) in starts.into_iter().filter(|start| start.failure.is_some()).zip(are_quiet) {
             start.is_under_way = is_quiet;
         }
-        let _ = self.signals.read(&mut [0; READ_BYTES]);
+        if may_have_signal {
+            let _ = self.signals.read(&mut [0; READ_BYTES]);
+        }
         while self.read_some()? {}
         let messages = std::iter::from_fn(|| frame::take(&mut self.inbox)).map(|frame| {
             let ends = frame.handles.iter().map(|_| self.ends.pop_front()).collect::<Option<_>>();

@@ -140,8 +140,7 @@ impl PipeReader {
     fn of(pipe: OwnedFd) -> io::Result<Self> {
         leave_room(&pipe)?;
         rustix::io::ioctl_fionbio(&pipe, true)?;
-        let reader = Self { watch: Mutex::default(), pipe };
-        reader.watched().map(drop).map(|()| reader)
+        Ok(Self { watch: Mutex::default(), pipe })
     }
 
     fn watch(&self) -> MutexGuard<'_, Option<Arc<AsyncFd<RawFd>>>> {

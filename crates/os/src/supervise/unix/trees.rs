@@ -4,7 +4,7 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::{kernel, line};
-use crate::supervise::cgroup::{Birth, Spawners};
+use crate::supervise::cgroup::{Birth, Spawners, WaitingChild};
 use crate::supervise::container::spawn_inside;
 use crate::supervise::{Cgroup, Entrance, StandardEnds, Starting, Survivor, start_in_namespace};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -39,6 +39,40 @@ struct Unborn {
     birth: Birth,
     tripwire: kernel::Tripwire,
     _lent: Vec<std::os::fd::OwnedFd>,
+}
+
+/// The first process of a tree whose command isn't known yet. It has its cgroup and its session, and dies with this process.
+pub struct Standby {
+    child: WaitingChild,
+    tripwire: kernel::Tripwire,
+}
+
+impl Standby {
+    /// For a command with this many arguments, and no namespace to enter.
+    pub fn could_run(&self, arguments: usize) -> bool {
+        self.child.could_run(arguments)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.child.living().is_some()
+    }
+
+    pub fn dismiss(&self) {
+        self.child.kill();
+    }
+}
+
+/// For a tree's first process, before its exec.
+fn setting_apart(tripwire: &kernel::Tripwire) -> impl Fn() -> io::Result<()> + Send + Sync + use<> {
+    let arm = tripwire.arming();
+    move || Ok(process::setsid().map(&arm)?)
+}
+
+fn tagging(tag: u64) -> impl Fn() -> io::Result<()> + Send + Sync {
+    move || {
+        kernel::set_own_tag(tag);
+        Ok(())
+    }
 }
 
 struct Tree {
@@ -79,17 +113,11 @@ impl ProcessTrees {
         let low_half = u64::from(u32::MAX);
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
         let tripwire = kernel::Tripwire::new()?;
-        let arm = tripwire.arming();
-        let before_exec = move || {
-            let leader = process::setsid()?;
-            kernel::set_own_tag(tag);
-            arm(leader);
-            Ok(())
-        };
+        let (set_apart, take_tag) = (setting_apart(&tripwire), tagging(tag));
         if let (None, None) = (mount_namespace, entrance)
             && let Some(spawner) = cgroup.spawner(&command, &mut self.spawners)
         {
-            let (birth, starting, _lent) = cgroup.spawn_by(&spawner, &command, ends, before_exec)?;
+            let (birth, starting, _lent) = cgroup.spawn_by(&spawner, &command, ends, set_apart, take_tag)?;
             self.unborn.push(Unborn { tag, birth, tripwire, _lent });
             return Ok(starting);
         }
@@ -98,14 +126,32 @@ impl ProcessTrees {
         ends.give_to(&mut command);
         mount_namespace.map_or(Ok(()), |namespace| start_in_namespace(&mut command, namespace))?;
         let spawn = |mut command: Command| {
-            // SAFETY: the closure only makes system calls, and allocates nothing.
-            unsafe { command.pre_exec(before_exec) };
+            // SAFETY: the closures only make system calls, and allocate nothing.
+            unsafe { command.pre_exec(set_apart).pre_exec(take_tag) };
             cgroup.spawn(command, &mut self.spawners)
         };
         let (leader, starting) =
             if let Some(entrance) = entrance { spawn_inside(command, entrance, spawn) } else { spawn(command) }?;
         let adopter = entrance.filter(|it| it.is_sandbox).and_then(|it| Pid::from_raw(it.keeper as i32));
         self.add(tag, leader, adopter, tripwire);
+        Ok(starting)
+    }
+
+    /// `None` where the system can't, or is short of something.
+    pub fn stand_by(&mut self, cgroup: &Cgroup) -> Option<Standby> {
+        let tripwire = kernel::Tripwire::new().ok()?;
+        Some(Standby { child: cgroup.spawn_waiting(&mut self.spawners, setting_apart(&tripwire))?, tripwire })
+    }
+
+    /// As [`Self::spawn`], which has been called before.
+    pub fn spawn_as(
+        &mut self,
+        standby: Standby,
+        tag: u64,
+        (command, ends): (Command, StandardEnds),
+    ) -> io::Result<Starting> {
+        let (leader, starting) = standby.child.run(&command, ends, tagging(tag))?;
+        self.add(tag, leader, None, standby.tripwire);
         Ok(starting)
     }
 

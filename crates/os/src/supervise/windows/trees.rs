@@ -27,6 +27,23 @@ unsafe extern "system" {
 /// With the ids that [`Self::leader`] has yet to give.
 pub struct ProcessTrees(HashMap<u64, (OwnedHandle, Option<Child>)>, HashMap<u64, u32>);
 
+/// A process can't be made here before its program is known.
+pub enum Standby {}
+
+impl Standby {
+    pub fn could_run(&self, _arguments: usize) -> bool {
+        match *self {}
+    }
+
+    pub fn is_alive(&self) -> bool {
+        match *self {}
+    }
+
+    pub fn dismiss(&self) {
+        match *self {}
+    }
+}
+
 impl ProcessTrees {
     pub fn new() -> io::Result<Self> {
         Ok(Self(HashMap::new(), HashMap::new()))
@@ -56,6 +73,19 @@ impl ProcessTrees {
         self.1.insert(tag, child.id());
         self.0.insert(tag, (job, Some(child)));
         Ok(Default::default())
+    }
+
+    pub fn stand_by(&mut self, _: &crate::supervise::Cgroup) -> Option<Standby> {
+        None
+    }
+
+    pub fn spawn_as(
+        &mut self,
+        standby: Standby,
+        _tag: u64,
+        _: (Command, crate::supervise::StandardEnds),
+    ) -> io::Result<crate::supervise::Starting> {
+        match standby {}
     }
 
     /// The id of its first process. It is given once.

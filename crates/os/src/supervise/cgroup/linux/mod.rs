@@ -7,6 +7,7 @@ mod hierarchy;
 mod removal;
 mod spawn;
 mod vfork;
+mod waiting;
 
 pub use allotment::Allotment;
 pub use attempt::Cgroup;
@@ -15,6 +16,7 @@ pub use freezer::may_freeze_commands;
 pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 pub use vfork::{Birth, Spawners};
+pub use waiting::WaitingChild;
 
 use super::CgroupError;
 use std::fs::{self, File};

@@ -3,8 +3,8 @@
 //! Moving a whole process takes a lock of the kernel's that costs tens of milliseconds. Neither way here does: it is born in
 //! its unified group, and its only thread moves itself into those of version 1.
 
-use super::vfork::{Preparation, Spawner, verdict};
-use super::{Birth, Cgroup, Spawners, about};
+use super::vfork::{Preparation, Program, Spawner, Streams, verdict};
+use super::{Birth, Cgroup, Spawners, WaitingChild, about};
 use crate::supervise::starting::{CGROUP_FAILED, PROGRAM_FAILED};
 use crate::supervise::{StandardEnds, Starting};
 use rustix::fs::{Mode, OFlags};
@@ -13,9 +13,10 @@ use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 const CLONE_INTO_CGROUP: u64 = 1 << 33;
 
@@ -67,24 +68,47 @@ impl Cgroup {
 
     /// For a command with no `pre_exec`.
     pub(in crate::supervise) fn spawner(&self, command: &Command, spawners: &mut Spawners) -> Option<Arc<Spawner>> {
-        self.unified().and_then(|_| spawners.free(command))
+        self.unified().and_then(|_| spawners.free(command.get_args().len()))
     }
 
-    /// Also gives what must stay open until the birth. `before_exec` may only make system calls.
+    /// Also gives what must stay open until the birth. The two closures may only make system calls.
     pub(in crate::supervise) fn spawn_by(
         &self,
         spawner: &Spawner,
         command: &Command,
         StandardEnds { input, output, errors }: StandardEnds,
-        before_exec: impl Fn() -> io::Result<()> + Send + 'static,
+        set_apart: impl Fn() -> io::Result<()> + Send + 'static,
+        before_exec: impl Fn() -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<(Birth, Starting, Vec<OwnedFd>)> {
+        let (group, preparation) = self.prepare_for_spawner(set_apart)?;
+        let stdio = [input.map_or_else(|| File::open("/dev/null").map(Into::into), |it| Ok(it.0))?, output.0, errors.0];
+        let program = Arc::new(OnceLock::from(Program::new(command, before_exec)?));
+        let streams = Streams::Inherited(stdio.each_ref().map(AsRawFd::as_raw_fd));
+        let (birth, starting) = spawner.spawn(program, streams, &group, preparation)?;
+        Ok((birth, starting, stdio.into_iter().chain([group.into()]).collect()))
+    }
+
+    /// `set_apart` may only make system calls.
+    pub(in crate::supervise) fn spawn_waiting(
+        &self,
+        spawners: &mut Spawners,
+        set_apart: impl Fn() -> io::Result<()> + Send + 'static,
+    ) -> Option<WaitingChild> {
+        let spawner = self.unified().and_then(|_| spawners.free(0))?;
+        let ((group, preparation), (socket, theirs)) =
+            (self.prepare_for_spawner(set_apart).ok()?, UnixStream::pair().ok()?);
+        let (program, streams) = (Arc::<OnceLock<_>>::default(), Streams::Awaited { socket: theirs.as_raw_fd() });
+        let (birth, starting) = spawner.spawn(program.clone(), streams, &group, preparation).ok()?;
+        Some(WaitingChild { program, socket, birth, starting, _lent: [theirs.into(), group.into()] })
+    }
+
+    fn prepare_for_spawner(
+        &self,
+        set_apart: impl Fn() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<(File, Preparation)> {
         let path = self.unified().expect("it has a spawner");
         let group = File::open(path).map_err(|error| about(path, error))?;
-        let stdio = [input.map_or_else(|| File::open("/dev/null").map(Into::into), |it| Ok(it.0))?, output.0, errors.0];
-        let preparation =
-            Preparation { enter_cgroups: Box::new(self.entering(true)?), before_exec: Box::new(before_exec) };
-        let (birth, starting) = spawner.spawn(command, &stdio, &group, preparation)?;
-        Ok((birth, starting, stdio.into_iter().chain([group.into()]).collect()))
+        Ok((group, Preparation { enter_cgroups: Box::new(self.entering(true)?), set_apart: Box::new(set_apart) }))
     }
 
     /// Gives the child, or `None` in the child, and whether that is in the unified group.

@@ -3,22 +3,23 @@
 //! The kernel holds the calling thread until that exec, which may take any time. So other threads make the call. They take
 //! no lock but their own, and allocate nothing, so the main thread may still fork.
 
+use super::waiting::await_streams;
 use crate::supervise::Starting;
 use crate::supervise::starting::{BEGUN, CGROUP_FAILED, PROGRAM_FAILED};
 use std::ffi::{CString, OsStr, c_char};
 use std::fs::File;
 use std::io::{self, PipeWriter, Write};
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
-/// As many as the starts that an engine has in flight.
-const THREADS_MAX: usize = 8;
+/// As many as the ordinary starts that an engine has in flight, and the children that wait for a command.
+const THREADS_MAX: usize = 16;
 /// The C library copies the arguments of a script with no `#!` to the stack.
-const ARGUMENTS_MAX: usize = 4096;
+pub(super) const ARGUMENTS_MAX: usize = 4096;
 const STACK_BYTES: usize = 256 << 10;
 const CLONE_CLEAR_SIGHAND: u64 = 1 << 32;
 /// The C library's.
@@ -27,17 +28,29 @@ const DEFAULT_PATH: &[u8] = b"/bin:/usr/bin";
 /// What the child does besides. It may only make system calls.
 pub struct Preparation {
     pub enter_cgroups: Box<dyn Fn() -> io::Result<()> + Send>,
-    pub before_exec: Box<dyn Fn() -> io::Result<()> + Send>,
+    pub set_apart: Box<dyn Fn() -> io::Result<()> + Send>,
 }
 
-struct Job {
+/// Where the child gets its standard streams. They or the socket stay open until it has been born.
+#[derive(Clone, Copy)]
+pub(super) enum Streams {
+    Inherited([RawFd; 3]),
+    Awaited { socket: RawFd },
+}
+
+pub(super) struct Program {
     /// Where the program may be, in order.
     paths: Vec<CString>,
     arguments: Strings,
     env: Strings,
     folder: CString,
-    /// These stay open until the child has been born.
-    stdio: [RawFd; 3],
+    before_exec: Box<dyn Fn() -> io::Result<()> + Send + Sync>,
+}
+
+struct Job {
+    /// It is there once the child has its streams.
+    program: Arc<OnceLock<Program>>,
+    streams: Streams,
     cgroup: RawFd,
     preparation: Preparation,
     verdict: Option<PipeWriter>,
@@ -96,9 +109,9 @@ pub struct Spawners {
 }
 
 impl Spawners {
-    /// One that could start this command at once.
-    pub fn free(&mut self, command: &Command) -> Option<Arc<Spawner>> {
-        if !(cfg!(target_arch = "x86_64") && self.are_possible && command.get_args().len() <= ARGUMENTS_MAX) {
+    /// One that could start a command with this many arguments at once.
+    pub fn free(&mut self, arguments: usize) -> Option<Arc<Spawner>> {
+        if !(cfg!(target_arch = "x86_64") && self.are_possible && arguments <= ARGUMENTS_MAX) {
             return None;
         }
         self.all.iter().find(|it| it.is_free.load(SeqCst)).cloned().or_else(|| self.add())
@@ -120,23 +133,18 @@ impl Spawner {
         self.job.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// The command has a folder and all of its environment. `stdio` and `cgroup` must stay open until its birth.
+    /// `cgroup` must stay open until the birth.
     pub(super) fn spawn(
         &self,
-        command: &Command,
-        stdio: &[OwnedFd; 3],
+        program: Arc<OnceLock<Program>>,
+        streams: Streams,
         cgroup: &File,
         preparation: Preparation,
     ) -> io::Result<(Birth, Starting)> {
         let (verdicts, verdict) = io::pipe()?;
-        let arguments = [command.get_program()].into_iter().chain(command.get_args());
-        let env = command.get_envs().filter_map(|(name, value)| Some([name.as_bytes(), value?.as_bytes()].join(&b'=')));
         let job = Job {
-            paths: paths_of(command).into_iter().map(CString::new).collect::<Result<_, _>>()?,
-            arguments: Strings::new(arguments.map(|it| it.as_bytes().into()))?,
-            env: Strings::new(env)?,
-            folder: CString::new(crate::path_bytes(command.get_current_dir().expect("it has one")))?,
-            stdio: stdio.each_ref().map(AsRawFd::as_raw_fd),
+            program,
+            streams,
             cgroup: cgroup.as_raw_fd(),
             preparation,
             verdict: Some(verdict),
@@ -193,10 +201,7 @@ impl Job {
     /// Returns once the child has made its exec, or has died.
     fn vfork(&self) -> io::Result<()> {
         extern "C" fn begin(job: &Job) -> ! {
-            let said = match (job.preparation.enter_cgroups)() {
-                Ok(()) => verdict(PROGRAM_FAILED, &job.prepare().map_or_else(|error| error, |()| job.exec())),
-                Err(error) => verdict(CGROUP_FAILED, &error),
-            };
+            let said = job.become_program();
             _ = job.verdict.as_ref().map(|mut pipe| pipe.write_all(&said));
             // SAFETY: it ends the child, without running what its parent has yet to.
             unsafe { libc::_exit(127) }
@@ -213,18 +218,58 @@ impl Job {
         Ok(())
     }
 
-    fn prepare(&self) -> io::Result<()> {
-        for (number, &end) in (0..).zip(&self.stdio) {
+    /// For the child. It returns only with a verdict.
+    fn become_program(&self) -> [u8; 2] {
+        let prepared =
+            (self.preparation.enter_cgroups)().map_err(|error| verdict(CGROUP_FAILED, &error)).and_then(|()| {
+                // SAFETY: it installs no handler, and the child has its own table of those.
+                unsafe { libc::signal(libc::SIGPIPE, libc::SIG_DFL) };
+                set_blocked_signals(libc::sigemptyset);
+                (self.preparation.set_apart)().map_err(|error| verdict(PROGRAM_FAILED, &error))
+            });
+        let streams = match (self.streams, &self.verdict) {
+            (Streams::Inherited(streams), _) => prepared.map(|()| streams),
+            // Whatever goes wrong, its command may still start in the ordinary way.
+            (Streams::Awaited { socket }, pipe) => prepared
+                .ok()
+                .and_then(|()| await_streams(socket, pipe.as_ref()?.as_raw_fd()).ok())
+                .ok_or([CGROUP_FAILED, libc::EAGAIN as u8]),
+        };
+        match (streams, self.program.get()) {
+            (Ok(streams), Some(it)) => {
+                verdict(PROGRAM_FAILED, &it.prepare(streams).map_or_else(|error| error, |()| it.exec()))
+            }
+            (streams, _) => streams.err().unwrap_or([CGROUP_FAILED, libc::EAGAIN as u8]),
+        }
+    }
+}
+
+impl Program {
+    /// The command has a folder and all of its environment. `before_exec` may only make system calls.
+    pub(super) fn new(
+        command: &Command,
+        before_exec: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let arguments = [command.get_program()].into_iter().chain(command.get_args());
+        let env = command.get_envs().filter_map(|(name, value)| Some([name.as_bytes(), value?.as_bytes()].join(&b'=')));
+        Ok(Self {
+            paths: paths_of(command).into_iter().map(CString::new).collect::<Result<_, _>>()?,
+            arguments: Strings::new(arguments.map(|it| it.as_bytes().into()))?,
+            env: Strings::new(env)?,
+            folder: CString::new(crate::path_bytes(command.get_current_dir().expect("it has one")))?,
+            before_exec: Box::new(before_exec),
+        })
+    }
+
+    fn prepare(&self, streams: [RawFd; 3]) -> io::Result<()> {
+        for (number, end) in (0..).zip(streams) {
             // SAFETY: it takes only numbers, and the child has its own table of descriptors.
             if unsafe { libc::dup2(end, number) } < 0 {
                 return Err(io::Error::last_os_error());
             }
         }
         rustix::process::chdir(&*self.folder)?;
-        // SAFETY: it installs no handler, and the child has its own table of those.
-        unsafe { libc::signal(libc::SIGPIPE, libc::SIG_DFL) };
-        set_blocked_signals(libc::sigemptyset);
-        (self.preparation.before_exec)()
+        (self.before_exec)()
     }
 
     /// As `execvp`, which would search this process's `PATH`.
