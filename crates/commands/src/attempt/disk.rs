@@ -1,6 +1,7 @@
 //! Keeps a command's failure from counting if its scratch disk was short of room, which its status doesn't say.
 
 use super::folder::Folder;
+use super::spare_folders::LOOK_LASTS;
 use super::{Attempt, Step, failure};
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandOutcome::{Failed, Killed, Lost, OverLimit, OverMemory, OverRequest, Rejected, Trouble};
@@ -16,7 +17,6 @@ const RESERVE_INODES: u64 = 32 << 10;
 const SPARED_BYTES: u64 = 4 << 30;
 /// Many programs remove what they have written when they fail, so the disk is also looked at while they run.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-const JUST_NOW: Duration = Duration::from_millis(5);
 /// Only a write tells of a quota, or of a disk that has died.
 const PROBE_BYTES: usize = 256 << 10;
 
@@ -36,7 +36,7 @@ impl Attempt {
         let first_look = async {
             // Inputs may have taken the room since.
             let has_files = self.spec.files || self.spec.shared || self.spec.item_files;
-            if has_files || folder.had_room_at.is_none_or(|at| at.elapsed() > JUST_NOW) {
+            if has_files || folder.had_room_at(&self.resources).is_none_or(|at| at.elapsed() > LOOK_LASTS) {
                 self.look_at_disk(folder, None).await;
             }
         };

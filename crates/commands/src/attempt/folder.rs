@@ -27,22 +27,20 @@ pub struct Folder {
     when_new: Option<Condition>,
     /// The first tag of its attempt's guard.
     guard: u64,
-    /// When its disk was known to have just had room.
-    pub had_room_at: Option<Instant>,
 }
 
 impl Folder {
     fn at(root: PathBuf, attempt: &Attempt, lasting: Option<Lasting>, when_new: Option<Condition>) -> Self {
         let (is_given_away, guard) = (lasting.is_some().into(), attempt.guard.first_tag());
-        let (container, mounts, had_room_at) = Default::default();
-        Self { root, lasting, container, mounts, is_given_away, when_new, guard, had_room_at }
+        let (container, mounts) = Default::default();
+        Self { root, lasting, container, mounts, is_given_away, when_new, guard }
     }
 
     pub(super) async fn create(attempt: &Arc<Attempt>, lasting: Option<Lasting>) -> Step<Self> {
         if lasting.is_none()
             && let Some((root, when_new)) = attempt.resources.spare_folders.take_ready(attempt.guard.first_tag())
         {
-            return Ok(Self { had_room_at: Some(Instant::now()), ..Self::at(root, attempt, None, Some(when_new)) });
+            return Ok(Self::at(root, attempt, None, Some(when_new)));
         }
         let mut shortage = Shortage::new(&attempt.resources.activity);
         loop {
@@ -70,6 +68,11 @@ impl Folder {
                 }
             }
         }
+    }
+
+    /// When its disk was last seen to have room, by a look at any folder beside it.
+    pub fn had_room_at(&self, resources: &Resources) -> Option<Instant> {
+        resources.spare_folders.had_room_at(self.guard).filter(|_| self.lasting.is_none())
     }
 
     /// To a worker, which outlives the attempt.

@@ -103,7 +103,12 @@ impl Execution {
 
     /// The steps like that which are upstream of this one, or of the items and branches that it is in.
     pub(super) fn leaders_of(&self, id: NodeId) -> Vec<Path> {
-        if !self.nodes[id].step().contents.has(Contents::POOLED) {
+        // Without this, each step of a chain would go over all those before it.
+        let top = &self.frames[self.top_of(id)].plan;
+        let inputs = top.wires[..top.inputs as usize].iter().map(|wire| wire.risks);
+        let mut all = top.steps.iter().map(|step| step.contents).chain(inputs);
+        let may_not_end = Contents::UNCHECKED.with(Contents::ENDLESS, true).with(Contents::LIVE, true);
+        if !self.nodes[id].step().contents.has(Contents::POOLED) || !all.any(|it| it.has(may_not_end)) {
             return Vec::new();
         }
         let (mut pending, mut seen, mut leaders) = (vec![id], BTreeSet::new(), BTreeSet::new());
