@@ -1,6 +1,7 @@
 //! The runner with real processes. This binary also serves as the guard, and as an engine for tests to kill.
 #![cfg(target_os = "linux")]
 
+mod brief;
 mod emitting;
 mod files;
 mod freezing;

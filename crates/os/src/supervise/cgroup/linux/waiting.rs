@@ -25,7 +25,7 @@ pub struct WaitingChild {
 
 impl WaitingChild {
     pub fn could_run(&self, arguments: usize) -> bool {
-        arguments <= ARGUMENTS_MAX && self.living().is_some()
+        arguments <= ARGUMENTS_MAX && !self.birth.is_due() && self.living().is_some()
     }
 
     /// Its id, unless it has died. Its end is then yet to be reaped.
