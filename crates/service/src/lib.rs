@@ -38,6 +38,7 @@ pub use archive::Packing;
 pub use client::{Client, Destination, Printing, RunFile};
 pub use error::{Error, Result};
 pub use options::{LOCAL_URL, ServeOptions};
+pub use queue::labels::parse as parse_labels;
 pub use root::root_keeper;
 pub use start::{serve, view};
 pub use tokens::{TOKEN_FILE, TOKEN_VARIABLE, read_tokens};

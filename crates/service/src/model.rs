@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+pub type Labels = BTreeMap<String, String>;
+
 /// A program to run.
 #[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +55,9 @@ pub struct Submission {
     /// The id of an ended run of the team, whose finished commands are taken where nothing has changed.
     #[serde(default, skip_serializing_if = "is_default")]
     pub reuse: Option<String>,
+    /// To find the run by. They give it no rights.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub labels: BTreeMap<String, String>,
     /// How `run_url()` starts. The service sets it.
     #[serde(default, skip_serializing_if = "is_default")]
     #[schema(read_only)]
@@ -181,9 +186,9 @@ impl Submission {
         Self { upload: self.upload.clone(), upload_index: self.upload_index.clone(), origin, ..Self::default() }
     }
 
-    /// In JSON, without the secrets' values.
+    /// In JSON, without the secrets' values, and without the labels, which its row has.
     pub(crate) fn to_stored(&self) -> String {
-        let mut stored = Self { origin: Origin::default(), ..self.clone() };
+        let mut stored = Self { origin: Origin::default(), labels: Labels::new(), ..self.clone() };
         stored.secrets.values_mut().for_each(String::clear);
         if !is_default(&self.origin) {
             stored.options.insert(ORIGIN_OPTION.into(), serde_json::json!(self.origin).to_string());
@@ -273,6 +278,8 @@ pub struct Run {
     #[serde(default)]
     pub priority: i32,
     pub group: Option<String>,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
     /// A later run of its group that has started, or has cancelled it. It can't be resumed then.
     pub superseded_by: Option<String>,
     pub status: RunStatus,
@@ -301,6 +308,8 @@ pub(crate) struct RunFilter {
     /// Only those that ended otherwise than by success or a cancel.
     pub failed: bool,
     pub search: String,
+    /// It must have all of these.
+    pub labels: Labels,
     pub only_team: Option<String>,
 }
 

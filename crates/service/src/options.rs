@@ -40,6 +40,9 @@ pub struct ServeOptions {
     /// Where each run that ends is sent, in a POST
     #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_web_url)]
     pub webhook: Option<reqwest::Url>,
+    /// What the webhook is told of, with commas between
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', default_value = "ending", requires = "webhook")]
+    pub webhook_events: Vec<crate::queue::WebhookEvent>,
     /// A file that holds a bearer token for the webhook
     #[arg(long, value_name = "FILE", requires = "webhook")]
     pub webhook_token_file: Option<PathBuf>,

@@ -41,7 +41,8 @@ impl Runs {
         if let Self::Queue(queue) = self {
             return queue.list(filter, before, limit).await;
         }
-        let run = Some(self.find(ONLY_RUN).await?.0).filter(|run| filter.statuses().contains(&run.status));
+        let run = Some(self.find(ONLY_RUN).await?.0)
+            .filter(|run| filter.statuses().contains(&run.status) && filter.labels.is_empty());
         let run = run.filter(|run| run.name.to_ascii_lowercase().contains(&filter.search.to_ascii_lowercase()));
         Ok(RunPage { runs: run.into_iter().collect(), next: None })
     }

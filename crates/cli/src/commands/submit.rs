@@ -57,6 +57,9 @@ pub struct Args {
     /// What the run is called in lists [default: the program's name]
     #[arg(long)]
     name: Option<String>,
+    /// Something to find the run by. It can be given many times
+    #[arg(long, value_name = "KEY=VALUE", conflicts_with_all = ON_A_RUN)]
+    label: Vec<String>,
     /// Where relative paths start, on the service's machine [default: here if that is this machine, or else an
     /// empty folder]
     #[arg(long, value_name = "DIR")]
@@ -215,6 +218,7 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         options,
         directory,
         name: args.name.clone(),
+        labels: offshoot_service::parse_labels(&args.label)?,
         secrets,
         priority: args.priority.unwrap_or_default(),
         group: args.group.clone(),

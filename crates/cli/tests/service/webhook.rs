@@ -1,7 +1,8 @@
-//! A server of the test's own is told of each run's end.
+//! A server of the test's own is told of each run, and runs have labels.
 
-use crate::support::{Service, assert_contains};
-use serde_json::Value;
+use crate::support::{Service, answer, assert_contains, eventually};
+use reqwest::Method;
+use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
@@ -35,4 +36,62 @@ fn an_ending_is_sent_until_it_is_taken_though_the_service_restarts() {
     service.release("a");
     assert_eq!(take(&listener, 200).1, service.expect_output(&first, "a"));
     assert!(!service.read("service.log").contains("its-secret"));
+}
+
+#[test]
+fn starts_commands_and_approvals_are_sent_in_order_though_the_service_restarts() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let options = ["--webhook", &url, "--webhook-events", "start,command,approval"];
+    let mut service = Service::new(&options);
+    service.write(
+        "p.flow",
+        r#"treatment main() { let build = sh("true")
+        let who = approval("ship", after: [build]) }"#,
+    );
+    let id = service.command(&["submit", "p.flow", "--label", "commit=abc"], 0).0.trim().to_owned();
+    let refused = take(&listener, 503).1;
+    assert_eq!((&refused["id"], &refused["labels"]), (&json!(id), &json!({ "commit": "abc" })));
+    eventually("the run to wait", || (service.get(&format!("/v1/runs/{id}"))["status"] == "waiting").then_some(()));
+    service.kill();
+    listener.set_nonblocking(true).unwrap();
+    while listener.accept().is_ok() {}
+    listener.set_nonblocking(false).unwrap();
+
+    service.start(&options);
+    assert_eq!(take(&listener, 200).1["event"], refused["event"]);
+    let next = || take(&listener, 200).1["event"].take();
+    assert_eq!(next()["event"], "command_started");
+    assert_eq!(next()["outcome"], "succeeded");
+    assert_eq!(next()["event"], "approval_asked");
+    service.command(&["submit", "--approve", &id, "--comment", "fine"], 0);
+    let answer = std::iter::repeat_with(next).find(|event| event["event"] == "approval_answered").unwrap();
+    assert_eq!((&answer["verdict"], &answer["comment"]), (&json!("approved"), &json!("fine")));
+}
+
+#[test]
+fn runs_are_found_by_their_labels_which_a_rerun_keeps() {
+    let service = Service::new(&["--concurrency", "0"]);
+    service.write("p.flow", "treatment main() { sh(\"true\") }");
+    let submit = |words: &[&str], code| service.command(&[&["submit", "p.flow"], words].concat(), code);
+    let both = submit(&["--label", "app=web", "--label", "note=a=b & 'c'", "--key", "k"], 0).0;
+    let one = submit(&["--label", "app=web"], 0).0;
+    let found = |query: &str| {
+        let page = service.get(&format!("/v1/runs?{query}"));
+        String::from_iter(
+            page["runs"].as_array().unwrap().iter().map(|run| format!("{}\n", run["id"].as_str().unwrap())),
+        )
+    };
+    assert_eq!(found("label=app=web"), format!("{one}{both}"));
+    assert_eq!(found("label=app=web&label=note=a=b+%26+'c'"), both);
+    assert_eq!(found("label=app=we") + &found("label=app=web&status=failed"), "");
+    let rerun = service.request(Method::POST, &format!("/v1/runs/{}/rerun", one.trim())).json(&json!({}));
+    assert_eq!(answer(rerun, 201)["labels"], json!({ "app": "web" }));
+
+    assert_contains(submit(&["--label", "app=api", "--key", "k"], 2).1, "was used for another request");
+    assert_contains(submit(&["--label", "app"], 2).1, "KEY=VALUE");
+    let mut wrong = service.submission("a");
+    wrong["labels"] = json!({ "a=b": "c" });
+    assert_contains(answer(service.request(Method::POST, "/v1/runs").json(&wrong), 422), "a label's key");
+    answer(service.request(Method::GET, "/v1/runs?label=app"), 422);
 }

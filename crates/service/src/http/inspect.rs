@@ -25,6 +25,9 @@ pub struct Paging {
     failed: Option<bool>,
     /// Only runs whose name, id, owner, team, group or message holds this text, in either ASCII case.
     search: Option<String>,
+    /// Only runs with this label, as `KEY=VALUE`. It can be given many times.
+    #[serde(default)]
+    label: Vec<String>,
     /// The `next` of the page before.
     before: Option<i64>,
     #[param(minimum = 1, maximum = 1000, default = 50)]
@@ -56,13 +59,14 @@ pub async fn about(State(app): Shared, Extension(holder): Extension<Holder>) -> 
 pub async fn list(
     State(app): Shared,
     Extension(holder): Extension<Holder>,
-    Query(paging): Query<Paging>,
+    axum_extra::extract::Query(paging): axum_extra::extract::Query<Paging>,
 ) -> Result<Json<RunPage>> {
-    let Paging { status, failed, search, before, limit } = paging;
+    let Paging { status, failed, search, label, before, limit } = paging;
     let filter = RunFilter {
         status,
         failed: failed.unwrap_or_default(),
         search: search.unwrap_or_default(),
+        labels: queue::labels::parse(&label)?,
         only_team: app.only_team(&holder).map(String::from),
     };
     match limit.unwrap_or(PAGE_RUNS_DEFAULT) {

@@ -15,7 +15,9 @@ mod printed;
 mod source;
 mod transfer;
 
+pub use growth::Growth;
 pub use listener::Listener;
+pub use source::Source;
 
 use crate::Error;
 use crate::model::Problem;

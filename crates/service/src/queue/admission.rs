@@ -1,12 +1,13 @@
 //! Checks a submission before it is accepted, so that a mistake is told to its author at once.
 
-use super::{Queue, local_paths};
+use super::{Queue, labels, local_paths, persist};
 use crate::model::Submission;
-use crate::{Error, Result, ServeOptions};
+use crate::{Error, Result, ServeOptions, blocking};
 use offshoot_graph::{Program, Release, Value};
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 const NAME_BYTES_MAX: usize = 200;
 /// Most file systems allow 255 for each part.
@@ -16,6 +17,7 @@ const WORDS_BYTES_MAX: usize = 100 << 10;
 
 pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Program> {
     check_names(submission).map_err(Error::Invalid)?;
+    labels::check(&submission.labels)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(team, submission)?;
     let program = compile(submission, Release::CURRENT, &queue.registry)?;
@@ -119,6 +121,14 @@ pub fn compile(submission: &Submission, edition: Release, registry: &Registry) -
         _ => offshoot_lang::compile_recorded(&submission.program, &load, registry),
     };
     Ok(program.map_err(offshoot_run::Error::from)?)
+}
+
+/// `None` if it isn't known.
+pub async fn stored_program(queue: &Arc<Queue>, id: &str) -> Option<Program> {
+    let (submission, edition) =
+        (persist(|| queue.submission(id)).await?, persist(|| queue.row_if_any(id)).await?.edition);
+    let registry = queue.registry.clone();
+    blocking(move || compile(&submission, edition, &registry)).await.ok()
 }
 
 /// Resolves `.` and `..`. `None` if the path leaves its folder.

@@ -65,6 +65,7 @@ impl Queue {
         let (queue, edition, parts) =
             (self.clone(), self.edition(&run.id).await?, Vec::from_iter(earlier.parts().cloned()));
         blocking(move || queue.uploads.carry_over(edition, &run.team, &parts)).await?;
-        Ok(Submission { parameters, secrets, reuse: reuse.then_some(run.id), supersede: false, ..earlier })
+        let (reuse, labels) = (reuse.then_some(run.id), run.labels);
+        Ok(Submission { parameters, secrets, reuse, labels, supersede: false, ..earlier })
     }
 }

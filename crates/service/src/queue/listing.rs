@@ -1,9 +1,10 @@
 //! Lists and searches runs, without reading the millions that may be kept.
 
 use super::database::{Db, values};
+use super::labels;
 use super::rows::{self, Row};
 use crate::Result;
-use crate::model::{RunFilter, RunStatus};
+use crate::model::{Labels, RunFilter, RunStatus};
 
 /// A search reads this many of the latest runs of a status itself. That fills a page for any common text, for which the index is slow.
 pub const RUNS_READ_MAX: i64 = if cfg!(test) { 50 } else { 20_000 };
@@ -13,6 +14,7 @@ pub fn page(db: &dyn Db, filter: &RunFilter, before: i64, limit: u32) -> Result<
     let (statuses, text) = (filter.statuses(), filter.search.to_ascii_lowercase());
     let query = Query { db, text: &text, only_team: filter.only_team.as_deref(), limit: limit + 1 };
     let (mut found, mut next) = match &*text {
+        _ if !filter.labels.is_empty() => query.with_labels(&filter.labels, &statuses, before)?,
         "" => (query.read(&statuses, 0..before)?, None),
         _ => query.search(statuses, before)?,
     };
@@ -71,6 +73,38 @@ impl Query<'_> {
             found.extend(rows::all(self.db, &sql, values![self.text, edge, self.limit, pattern, self.only_team])?);
         }
         Ok((found, None))
+    }
+
+    /// It goes through a limited number of the runs with the rarest label, and says where it has stopped.
+    fn with_labels(&self, labels: &Labels, statuses: &[RunStatus], before: i64) -> Result<(Vec<Row>, Option<i64>)> {
+        let sql = format!(
+            "SELECT count(*), min(run_number) FROM (SELECT run_number FROM labels WHERE label = ?1 AND run_number < ?2
+            ORDER BY run_number DESC LIMIT {RUNS_READ_MAX}) AS latest"
+        );
+        let mut spans = Vec::new();
+        for label in labels::entries(labels) {
+            let (count, first): (i64, Option<i64>) = self.db.tuples(&sql, values![label, before])?.remove(0);
+            spans.push((count, first.unwrap_or(before), label));
+        }
+        spans.sort();
+        let (count, first, _) = spans[0];
+        let has_label = |index| {
+            format!(
+                " AND EXISTS (SELECT 1 FROM labels AS other WHERE other.label = ?{} AND other.run_number = number)",
+                6 + index
+            )
+        };
+        let statuses = String::from_iter(statuses.iter().map(|status| format!(", '{}'", status.name())));
+        // In this form, no index of `runs` is taken but that by number.
+        let sql = format!(
+            "SELECT runs.* FROM labels CROSS JOIN runs WHERE label = ?6 AND run_number >= ?4 AND run_number < ?2
+            AND number = run_number AND status || '' IN (''{statuses}) AND coalesce(?5, team) = team || '' AND {HAS_TEXT} {}
+            ORDER BY run_number DESC LIMIT ?3",
+            String::from_iter((1..spans.len()).map(has_label))
+        );
+        let mut values = values![self.text, before, self.limit, first, self.only_team].to_vec();
+        values.extend(spans.into_iter().map(|(.., label)| label.into()));
+        Ok((rows::all(self.db, &sql, &values)?, (count == RUNS_READ_MAX).then_some(first)))
     }
 
     /// Each status has its own stretch of an index, which is in order.

@@ -8,6 +8,7 @@ mod earlier;
 mod expiry;
 mod groups;
 mod key_notes;
+pub mod labels;
 mod listing;
 mod local_paths;
 mod lookups;
@@ -36,6 +37,7 @@ mod team_names;
 mod tests;
 mod uploads;
 mod waiting;
+mod watches;
 mod webhook;
 
 pub use admission::compile;
@@ -45,6 +47,7 @@ pub use secrets::lost_key;
 pub use team_names::{Bearer, Bearers};
 pub use uploads::Uploads;
 pub use waiting::approvals;
+pub use webhook::WebhookEvent;
 
 use crate::changes::Signals;
 use crate::engines::Engines;
@@ -92,6 +95,7 @@ pub struct Queue {
     pub options: ServeOptions,
     pub uploads: Uploads,
     webhook: Option<Webhook>,
+    watches: watches::Watches,
     database: Database,
     lookups: lookups::Lookups,
     /// This start's name in the database. It is empty if there are no replicas, so that the next start has its claims.
@@ -175,6 +179,7 @@ impl Queue {
             engines: Engines::start(&options).await?,
             uploads: Uploads::open(&options)?,
             webhook: Webhook::of(&options)?,
+            watches: Default::default(),
             room: Room::new(&options.data),
             options,
             registry,
@@ -209,6 +214,7 @@ impl Queue {
         tokio::spawn(counts::keep_right(queue.clone()));
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
+        tokio::spawn(watches::keep_watching(queue.clone()));
         tokio::spawn(parameters::keep_encrypted(queue.clone()));
         tokio::spawn(waiting::keep_waking(queue.clone()));
         tokio::spawn(webhook::keep_telling(queue.clone()));
@@ -359,6 +365,7 @@ impl Queue {
             return Ok((self.answer_repeat(row, &digest, upload, supersedes).await?, false));
         }
         self.metrics.accepted.inc();
+        self.watches.news.notify_one();
         self.note_place(&row.run).await?;
         if supersedes {
             self.note_supersession(&row).await?;
@@ -439,9 +446,10 @@ impl Queue {
         key: Option<Key>,
         digest: String,
     ) -> Result<NewRun> {
-        let (secrets, parts, priority, group) = match request {
+        let (secrets, parts, priority, group, labels) = match request {
             Request::Submit(it) => {
-                (it.secrets.clone(), uploads::names(&owner.team, it.parts())?, it.priority, it.group.clone())
+                let parts = uploads::names(&owner.team, it.parts())?;
+                (it.secrets.clone(), parts, it.priority, it.group.clone(), it.labels.clone())
             }
             Request::TakeOver(_) => Default::default(),
         };
@@ -467,6 +475,8 @@ impl Queue {
             priority,
             group,
             noted_number: 0,
+            labels,
+            audiences: self.audiences(),
         })
     }
 
@@ -567,6 +577,7 @@ impl Queue {
             Ok(row)
         };
         let resumed = self.change(id, resume).await;
+        self.watches.news.notify_one();
         if was_cancelled && matches!(resumed, Err(Error::Conflict(_) | Error::Busy(_))) {
             self.note_cancel(&row).await?;
         }
@@ -744,7 +755,8 @@ impl Queue {
 
     /// It belongs in the transaction that ends the run.
     fn note_ending(&self, db: &dyn Db, row: &Row) -> Result {
-        if self.webhook.is_some() { webhook::note(db, &self.located(row.clone()).run) } else { Ok(()) }
+        let is_wanted = self.webhook.as_ref().is_some_and(|it| it.wants(WebhookEvent::Ending));
+        if is_wanted { webhook::note(db, &self.located(row.clone()).run) } else { Ok(()) }
     }
 
     /// It follows that transaction.

@@ -6,7 +6,7 @@
 
 use super::database::{Database, Db, Record, from_json, values};
 use super::rows::{self, Row};
-use super::{Queue, groups, opening};
+use super::{Queue, groups, labels, opening};
 use crate::model::{RunStatus, Submission};
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
@@ -174,7 +174,11 @@ fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Result {
         log!("run {} had the same --key as run {other}, which keeps it", row.run.id);
         records[0][0].set("idempotency_key", Value::Null);
     }
-    TABLES.iter().zip(&records).try_for_each(|(table, records)| records.iter().try_for_each(|it| insert(db, table, it)))
+    TABLES
+        .iter()
+        .zip(&records)
+        .try_for_each(|(table, records)| records.iter().try_for_each(|it| insert(db, table, it)))?;
+    labels::index(db, &rows::get(db, &row.run.id)?)
 }
 
 /// The new database gives its own numbers.

@@ -15,7 +15,8 @@ use tokio::runtime::Handle;
 impl Queue {
     /// A row's digest may be withheld, and before version 3 it was of another form.
     pub(super) fn check_same_request(&self, row: &Row, earlier: Option<&Submission>, digest: &str) -> Result {
-        let decrypt = |stored: &Submission| self.keys.decrypt_parameters(&row.run.id, stored.clone());
+        let labelled = |stored: &Submission| Submission { labels: row.run.labels.clone(), ..stored.clone() };
+        let decrypt = |stored| self.keys.decrypt_parameters(&row.run.id, labelled(stored));
         let is_same = row.digest == digest || earlier.map(decrypt).transpose()?.is_some_and(|it| it.digest() == digest);
         if is_same { Ok(()) } else { Err(Key::conflict(&row.run.id)) }
     }

@@ -8,8 +8,9 @@
 
 use super::database::{Db, Record, from_json, values};
 use super::groups::{self, IS_FIRST};
-use super::shares;
-use crate::model::{Run, RunStatus, Submission};
+use super::watches::{self, Audience};
+use super::{labels, shares};
+use crate::model::{Labels, Run, RunStatus, Submission};
 use crate::{Error, Result, random_hex};
 use offshoot_core::Status;
 use offshoot_custody::{Change, Claim, Tenure};
@@ -113,6 +114,9 @@ pub struct NewRun {
     pub group: Option<String>,
     /// The latest number that its group's note has.
     pub noted_number: u64,
+    pub labels: Labels,
+    /// Those that watch it.
+    pub audiences: Vec<Audience>,
 }
 
 /// An idempotency key, as it is stored.
@@ -149,6 +153,7 @@ fn read(record: &Record) -> Result<Row> {
         team: record.get("team")?,
         priority: record.get("priority")?,
         group: record.get("group_name")?,
+        labels: from_json(&record.get::<String>("labels")?)?,
         superseded_by: record.get("superseded_by")?,
         status: record.get("status")?,
         waits_for: record.get("waits_for")?,
@@ -277,8 +282,8 @@ pub fn with_key(db: &dyn Db, key: Option<&Key>) -> Result<Option<Row>> {
 
 /// Also says whether the run is new.
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
-    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group, noted_number } =
-        new;
+    let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group, .. } = new;
+    let (noted_number, labels) = (new.noted_number, json!(new.labels).to_string());
     if let Some(earlier) = with_key(db, key.as_ref())? {
         return Ok((earlier, false));
     }
@@ -289,17 +294,20 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name, release, group_number) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13)
-        RETURNING *";
+        priority, group_name, release, group_number, labels)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14) RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
     let number = group.as_ref().map(|it| groups::next_number(db, &owner.team, it, noted_number, now)).transpose()?;
     let row = one(
         db,
         sql,
         values![
-            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, number
+            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, number,
+            labels
         ],
     )?;
+    labels::index(db, &row)?;
+    new.audiences.iter().try_for_each(|&audience| watches::open(db, &id, audience))?;
     if !secrets.is_empty() || !parts.is_empty() {
         db.execute("INSERT INTO belongings VALUES (?1, ?2, ?3)", values![id, secrets, json!(parts).to_string()])?;
     }
@@ -508,6 +516,7 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
 }
 
 fn queue_again(db: &dyn Db, id: &str, again: &[String]) -> Result<Row> {
+    watches::reopen(db, id)?;
     let sql =
         "UPDATE runs SET status = 'queued', queued_at = ?1, message = NULL, started_at = NULL, finished_at = NULL,
         deaths = 0, again = ?2, outputs = 'unknown' WHERE id = ?3 RETURNING *";

@@ -1,10 +1,15 @@
-//! Tells a URL of each run's end. What is still to be told is in the database, so it outlasts a restart.
+//! Tells a URL of each run's end, and of its progress. What is still to be told is in the database, so it outlasts a restart.
 
 use super::database::{Db, values};
-use super::{Queue, persist};
-use crate::model::Run;
+use super::watches::{Events, Watch};
+use super::{Queue, admission, persist, waiting};
+use crate::model::{Run, RunStatus};
 use crate::tokens::read_tokens;
 use crate::{Error, Result, ServeOptions, client};
+use offshoot_treatment::Hidden;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +24,19 @@ const PAUSE_MAX: f64 = 300.0;
 /// An ending that is older than this many seconds gets no further try.
 const AGE_MAX: f64 = 24.0 * 3600.0;
 
+/// Nothing announces an approval that is asked for while other steps go on.
+const APPROVALS_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum WebhookEvent {
+    Start,
+    Command,
+    Approval,
+    Ending,
+}
+
 pub struct Webhook {
+    events: Vec<WebhookEvent>,
     http: reqwest::Client,
     url: reqwest::Url,
     token_file: Option<PathBuf>,
@@ -42,7 +59,24 @@ impl Webhook {
             client::builder_for(&url, None)?.timeout(ANSWER_TIME_MAX).redirect(reqwest::redirect::Policy::none());
         // A time-out doesn't drop an HTTP/2 connection, so one that has stalled would be used for ever.
         let http = builder.pool_max_idle_per_host(0).build().map_err(Error::cannot("use the webhook"))?;
-        Ok(Some(Self { http, url, token_file: options.webhook_token_file.clone(), news: Notify::new() }))
+        let (events, token_file) = (options.webhook_events.clone(), options.webhook_token_file.clone());
+        Ok(Some(Self { events, http, url, token_file, news: Notify::new() }))
+    }
+
+    pub fn wants(&self, kind: WebhookEvent) -> bool {
+        self.events.contains(&kind)
+    }
+
+    /// Besides endings.
+    pub fn wants_events(&self) -> bool {
+        self.events.iter().any(|&kind| kind != WebhookEvent::Ending)
+    }
+
+    async fn send_event(&self, run: &Run, id: &str, mut event: Value) -> Result {
+        event["id"] = id.into();
+        let mut body = json!(run);
+        body["event"] = event;
+        self.send(body.to_string()).await
     }
 
     /// No error shows the URL, which may be a secret.
@@ -101,4 +135,86 @@ pub fn settle(db: &dyn Db, number: i64, pause: Option<f64>) -> Result {
         }
         None => db.execute("DELETE FROM notices WHERE number = ?1", values![number]),
     }
+}
+
+/// What the webhook has taken of a run's progress.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Told {
+    offset: u64,
+    /// The ids of the events of approvals.
+    approvals: BTreeSet<String>,
+}
+
+/// Each is sent once the one before it has been taken, so a webhook that is away costs no room.
+pub async fn tell_events(watch: &mut Watch) -> Option<()> {
+    let (queue, mut told) = (watch.queue.clone(), watch.progress::<Told>().await?);
+    let (webhook, mut events) = (queue.webhook.as_ref()?, Events::from(told.offset));
+    let has_approvals = webhook.wants(WebhookEvent::Approval) && may_ask(&queue, &watch.run().await?.id).await;
+    loop {
+        let (run, before) = (watch.run().await?, told.clone());
+        let mut tell = async || {
+            let next = events.next(&queue, &run).await?;
+            if next.is_empty() && has_approvals {
+                tell_approvals(webhook, &run, &mut told).await?;
+            }
+            let is_all = next.is_empty();
+            tell_next(webhook, &run, next, &mut told).await.map(|()| is_all)
+        };
+        let is_all: Result<bool> = tell().await;
+        if told != before {
+            watch.save(&told).await?;
+        }
+        match is_all {
+            Ok(true) => {
+                watch
+                    .rest(&run, (has_approvals && run.status == RunStatus::Running).then_some(APPROVALS_PERIOD))
+                    .await?
+            }
+            Ok(false) => {}
+            Err(error) => {
+                events = Events::from(told.offset);
+                watch.back_off(error).await;
+            }
+        }
+    }
+}
+
+async fn tell_next(webhook: &Webhook, run: &Run, events: Vec<(u64, Value)>, told: &mut Told) -> Result {
+    for (end, event) in events {
+        let kind = match event["event"].as_str() {
+            Some("root_started") => WebhookEvent::Start,
+            Some("command_started" | "command_finished") => WebhookEvent::Command,
+            _ => continue,
+        };
+        if webhook.wants(kind) {
+            webhook.send_event(run, &end.to_string(), event).await?;
+            told.offset = end;
+        }
+    }
+    Ok(())
+}
+
+async fn tell_approvals(webhook: &Webhook, run: &Run, told: &mut Told) -> Result {
+    for approval in waiting::approvals(run.state.clone()).await? {
+        let asked = json!({ "event": "approval_asked", "time": approval.asked_at, "name": approval.name,
+            "by": approval.by, "deadline": approval.deadline });
+        let answered = approval.answer.map(|it| {
+            json!({ "event": "approval_answered", "time": it.at, "name": approval.name, "verdict": it.verdict,
+                "by": it.by, "comment": it.comment })
+        });
+        for (stage, event) in ["asked", "answered"].into_iter().zip([asked].into_iter().chain(answered)) {
+            let id = format!("{stage} {}", approval.name);
+            if !told.approvals.contains(&id) {
+                webhook.send_event(run, &id, event).await?;
+                told.approvals.insert(id);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether the run's program may ask for an approval.
+async fn may_ask(queue: &Arc<Queue>, id: &str) -> bool {
+    let program = admission::stored_program(queue, id).await;
+    program.is_none_or(|it| it.graphs.iter().flat_map(|graph| &graph.nodes).any(|node| node.op == Hidden::Verdict.op()))
 }

@@ -63,6 +63,7 @@ on_both!(
     a_priority_counts_within_a_team_but_not_within_a_group,
     no_run_of_a_group_starts_beside_another_or_after_a_later_one,
     a_notice_goes_to_one_replica_at_a_time,
+    the_pages_for_labels_hold_just_the_runs_that_have_them_all,
     parameters_that_an_earlier_release_stored_later_call_for_another_pass,
     a_run_expires_once_and_not_if_it_was_resumed_or_has_unfetched_outputs,
 );
@@ -318,9 +319,14 @@ async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {
         add_failed(db, "second", "plain")?;
         add(db, "third")?;
         let found = |status, failed, search: &str| {
-            ids(&listing::page(db, &RunFilter { status, failed, search: search.into(), only_team: None }, i64::MAX, 10)
-                .unwrap()
-                .0)
+            ids(&listing::page(
+                db,
+                &RunFilter { status, failed, search: search.into(), ..Default::default() },
+                i64::MAX,
+                10,
+            )
+            .unwrap()
+            .0)
             .join(" ")
         };
         for search in ["%", "'s ?1", "BROKEN", "Étage"] {
@@ -331,6 +337,31 @@ async fn a_search_takes_any_text_as_text([database, _]: Both<'_>) -> Result {
         assert_eq!(found(Some(RunStatus::Queued), false, "owner"), "third");
         assert_eq!(found(Some(RunStatus::Queued), true, "") + &found(None, false, "_"), "");
         assert!(matches!(rows::get(db, "first\0"), Err(Error::NotFound)));
+        Ok(())
+    };
+    database.write(test).await
+}
+
+async fn the_pages_for_labels_hold_just_the_runs_that_have_them_all([database, _]: Both<'_>) -> Result {
+    let test = |db: &dyn Db| {
+        let labels = |pairs: &[(u32, u32)]| pairs.iter().map(|(by, rest)| (by.to_string(), rest.to_string())).collect();
+        for index in 0..400 {
+            let new = new_run(&index.to_string(), if index < 390 { "team" } else { "other" });
+            rows::insert(db, NewRun { labels: labels(&[2, 3, 97].map(|by| (by, index % by))), ..new }, 1000)?;
+        }
+        for asked in [&[(2, 0)][..], &[(2, 1), (3, 0)], &[(2, 0), (97, 5)], &[(2, 0), (3, 3)]] {
+            let filter = RunFilter { labels: labels(asked), only_team: Some("team".into()), ..Default::default() };
+            let (mut found, mut next) = (Vec::new(), Some(i64::MAX));
+            while let Some(before) = next {
+                let page;
+                (page, next) = listing::page(db, &filter, before, 30)?;
+                found.extend(page.iter().map(|row| row.run.id.parse::<u32>().unwrap()));
+            }
+            let expected = (0..390).rev().filter(|index| asked.iter().all(|(by, rest)| index % by == *rest));
+            assert_eq!(found, Vec::from_iter(expected));
+        }
+        expiry::forget(db, "a", &rows::cancel(db, "a", "7", false)?.0)?;
+        assert_eq!(db.column::<u32>("SELECT count(*) FROM labels", &[])?, [399 * 3]);
         Ok(())
     };
     database.write(test).await
@@ -395,7 +426,7 @@ async fn the_pages_of_any_search_hold_just_the_runs_that_match([database, _]: Bo
         }
         let searches = ["", "run1", "run17", "0% of \"it", "a_b\\c Éta", "byte", "x.", "disk FULL", "anew", "absent"];
         for (search, failed) in searches.into_iter().flat_map(|search| [(search, false), (search, true)]) {
-            let filter = RunFilter { status: None, failed, search: search.into(), only_team: None };
+            let filter = RunFilter { status: None, failed, search: search.into(), ..Default::default() };
             let (mut found, mut next) = (Vec::new(), Some(i64::MAX));
             while let Some(before) = next {
                 let page = listing::page(db, &filter, before, 20)?;

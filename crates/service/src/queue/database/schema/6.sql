@@ -1,3 +1,14 @@
+-- A JSON object.
+ALTER TABLE runs ADD COLUMN labels TEXT NOT NULL DEFAULT '{}';
+-- Each of those as `KEY=VALUE`.
+CREATE TABLE labels (label TEXT NOT NULL, run_number INTEGER NOT NULL, PRIMARY KEY (label, run_number)) STRICT, WITHOUT ROWID;
+-- See `watches.rs`. `progress` is JSON of the audience's own.
+CREATE TABLE watches (
+    id TEXT NOT NULL, audience TEXT NOT NULL, is_open INTEGER NOT NULL DEFAULT 1, replica TEXT, progress TEXT NOT NULL DEFAULT '',
+    PRIMARY KEY (id, audience)
+) STRICT;
+CREATE INDEX watches_open ON watches (audience) WHERE is_open;
+
 -- Its number in its group. A run that an earlier release accepted has none, and goes by `submitted_at`.
 ALTER TABLE runs ADD COLUMN group_number INTEGER;
 -- It was open when its queue was found to be a copy, and hasn't ended since.

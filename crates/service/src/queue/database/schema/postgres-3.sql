@@ -2,3 +2,13 @@
 ALTER TABLE runs ADD COLUMN group_number BIGINT, ADD COLUMN is_restored BOOLEAN NOT NULL DEFAULT FALSE,
     ADD COLUMN may_have_begun BOOLEAN NOT NULL DEFAULT FALSE;
 INSERT INTO settings VALUES ('oldest_version', '2') ON CONFLICT (name) DO UPDATE SET value = '2';
+
+ALTER TABLE runs ADD COLUMN labels TEXT NOT NULL DEFAULT '{}';
+-- The restore of an earlier release's dump leaves these behind, and a foreign key would stop it.
+DROP TABLE IF EXISTS labels, watches;
+CREATE TABLE labels (label TEXT COLLATE "C" NOT NULL, run_number BIGINT NOT NULL, PRIMARY KEY (label, run_number));
+CREATE TABLE watches (
+    id TEXT COLLATE "C" NOT NULL, audience TEXT NOT NULL, is_open BOOLEAN NOT NULL DEFAULT TRUE, replica TEXT,
+    progress TEXT NOT NULL DEFAULT '', PRIMARY KEY (id, audience)
+);
+CREATE INDEX watches_open ON watches (audience) WHERE is_open;
