@@ -1,8 +1,6 @@
 # start-order-passes-spool
 
-Status: open
-Part: 3
-Summary: With a small `--spool`, an `each` with `after` that fits in input order can end as `over_limit` in a later run, which starts its longest chains first. Raise `--spool`, or use `--no-cache`.
+Status: fixed
 
 - **Found by** a model, in [a promise check](../promise-check-0c6d75c1.md). The manual says that a wrong length costs only time.
 - **How it showed.** 160 items on a pool of 6, each with up to two random earlier dependencies and a file and an output of up to 300 KB. A few took a second, and a quarter were retried once.
@@ -15,6 +13,10 @@ Summary: With a small `--spool`, an `each` with `after` that fits in input order
   | The same | 8 and 12 MiB | Succeeded |
   | Learnt afresh | 6 MiB, twice | Succeeded |
 
-- **Likely cause.** By reading: `take_next` goes back to input order once the spool is half full. The items that ran early still hold that half, until the join or their
+- **Cause.** `take_next` goes back to input order once the spool is half full. The items that ran early still hold that half, until the join or their
   last dependant reaches them, so the rest have less than a first run had.
-- **Test.** None. Two simpler programs didn't show it reliably.
+- **Fix.** Just before any stream would overflow, the results of the items that started early are dropped, as lost pages are, and that `each` keeps to input order
+  from then on. A smaller share for early results would only have made it rarer.
+- **Test.** `results_that_came_early_do_not_overflow_a_spool_that_input_order_fits_in`. On real processes, with results of 16 and 10 MiB and `--spool 160MiB`, its
+  program's second run ended as `over_limit` before the fix, and took 15 s after it. The first run takes 12 s.
+- **Cost.** Those items run twice, in a run that would have failed.

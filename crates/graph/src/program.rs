@@ -146,6 +146,10 @@ pub enum Op {
         stop_early: Option<OnFailure>,
         /// What stands for an item in names, in place of its number. It is over the body's arguments.
         item_label: Option<Expr>,
+        /// About how much work an item is, as a number. It is over those arguments too.
+        weight: Option<Box<Expr>>,
+        /// Whether its items are files whose bodies are only locators, so that reading ahead costs little.
+        has_locators: bool,
         /// Whether items wait for one another. Each is then a record whose first field has the numbers of earlier items.
         /// It starts once their first outputs, which are files, have ended, and its body's first input is those, joined.
         is_linked: bool,

@@ -1,22 +1,26 @@
-//! How long the items of the root's outermost `each` steps took, in earlier runs and in this one.
+//! How long the items of `each` steps took, in earlier runs and in this one. The root keeps both for the whole run.
 
 use crate::placement::Hosts;
-use offshoot_fleet::Past;
+use offshoot_fleet::{Past, blank_items};
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 /// Of one `each`. With more, the last few to end hardly matter.
 pub(super) const ITEMS_MAX: usize = 20_000;
 const STEPS_MAX: usize = 32;
 /// Input order is kept unless it takes this many times as long as the longest first.
 const GAIN_MIN: f64 = 1.03;
+/// Shorter items differ by chance, and gain more by being sent ahead.
+const UNEVEN_MILLISECONDS_MIN: u32 = 300;
 /// A host's first items are judged only by how long others are, so its figure starts as if it had had this many usual ones.
 const USUAL_ITEMS: f32 = 12.0;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Sample {
-    /// A hash of the item's label or value.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    /// A hash of the item's label or value, and of the items around it.
     pub key: u32,
     /// None ran if its results were cached or restored.
     pub milliseconds: Option<u32>,
@@ -27,19 +31,49 @@ pub(super) struct Sample {
 pub(super) struct Estimates {
     by_key: BTreeMap<u32, u32>,
     pub mean: u32,
+    is_uneven: bool,
+    /// In input order.
+    lengths: Vec<u32>,
 }
 
 impl Estimates {
+    fn new(items: &[(u32, u32)]) -> Option<Self> {
+        let lengths = Vec::from_iter(items.iter().map(|&(_, length)| length));
+        let mean = lengths.iter().copied().map(u64::from).sum::<u64>().checked_div(lengths.len() as u64)? as u32;
+        let is_uneven = lengths.iter().any(|&length| length >= UNEVEN_MILLISECONDS_MIN.max(mean.saturating_mul(2)));
+        Some(Self { by_key: items.iter().copied().collect(), mean, is_uneven, lengths })
+    }
+
+    /// Whether the earlier items would have ended sooner with the longest first. A pool may have fewer slots than `width`.
+    pub fn does_order_matter(&self, width: u64) -> bool {
+        let mut sorted = self.lengths.clone();
+        sorted.sort_by_key(|&length| Reverse(length));
+        let widths = std::iter::successors(Some(width.min(sorted.len() as u64) as usize), |slots| Some(slots / 2));
+        widths
+            .take_while(|&slots| slots > 1)
+            .any(|slots| makespan(&self.lengths, slots) > makespan(&sorted, slots) * GAIN_MIN)
+    }
+
+    /// Whether some are far longer than the rest. It stands in for the above where they are of many runs of one `each`.
+    pub fn are_uneven(&self) -> bool {
+        self.is_uneven
+    }
+
     pub fn get(&self, key: u32) -> Option<u32> {
         self.by_key.get(&key).copied()
     }
 }
 
-/// By the name of the `each`.
+/// By the name that an `each` has in all of the items around it: each item's key and length.
+pub(crate) type Earlier = BTreeMap<String, Vec<(u32, u32)>>;
+/// By that name, and then by the numbers of the item and of those around it.
+pub(crate) type Seen = BTreeMap<String, BTreeMap<Vec<u64>, Sample>>;
+
 #[derive(Default)]
 pub(crate) struct Durations {
-    earlier: BTreeMap<String, Vec<(u32, u32)>>,
-    seen: BTreeMap<String, BTreeMap<u64, Sample>>,
+    earlier: Earlier,
+    estimates: BTreeMap<String, Arc<Estimates>>,
+    seen: Seen,
 }
 
 fn makespan(lengths: &[u32], slots: usize) -> f64 {
@@ -50,30 +84,56 @@ fn makespan(lengths: &[u32], slots: usize) -> f64 {
 
 impl Durations {
     pub fn recall(past: &Past) -> Self {
-        Self { earlier: past.items.clone(), seen: BTreeMap::new() }
+        let mut durations = Self::default();
+        durations.add_earlier(past.items.clone());
+        durations
     }
 
-    pub(super) fn estimates(&self, name: &str) -> Option<Estimates> {
-        let items = self.earlier.get(name).filter(|items| !items.is_empty())?;
-        let mean = items.iter().map(|&(_, length)| u64::from(length)).sum::<u64>() / items.len() as u64;
-        Some(Estimates { by_key: items.iter().copied().collect(), mean: mean as u32 })
+    pub(super) fn add_earlier(&mut self, earlier: Earlier) {
+        self.estimates.extend(earlier.iter().filter_map(|(name, it)| Some((name.clone(), Estimates::new(it)?.into()))));
+        self.earlier.extend(earlier);
     }
 
-    /// Whether the earlier items would have ended sooner with the longest first. A pool may have fewer slots than `width`.
-    pub(super) fn does_order_matter(&self, name: &str, width: u64) -> bool {
-        let in_order = Vec::from_iter(self.earlier.get(name).into_iter().flatten().map(|&(_, length)| length));
-        let mut sorted = in_order.clone();
-        sorted.sort_by_key(|&length| Reverse(length));
-        let widths = std::iter::successors(Some(width.min(sorted.len() as u64) as usize), |slots| Some(slots / 2));
-        widths
-            .take_while(|&slots| slots > 1)
-            .any(|slots| makespan(&in_order, slots) > makespan(&sorted, slots) * GAIN_MIN)
+    /// For the delegate of the hand-off that has this name.
+    pub(super) fn inside(&self, name: &str) -> Earlier {
+        let name = blank_items(name);
+        let is_inside =
+            |own: &str| own.strip_prefix(&name).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']));
+        self.earlier.iter().filter(|(own, _)| is_inside(own)).map(|(own, items)| (own.clone(), items.clone())).collect()
     }
 
-    pub(super) fn note(&mut self, name: &str, number: u64, sample: Sample) {
-        if self.seen.len() < STEPS_MAX || self.seen.contains_key(name) {
-            let known = self.seen.entry(name.into()).or_default().entry(number).or_insert(sample);
+    pub(super) fn estimates(&self, name: &str) -> Option<Arc<Estimates>> {
+        self.estimates.get(name).cloned()
+    }
+
+    pub(super) fn has_room_for(&self, name: &str) -> bool {
+        self.seen.get(name).map_or(self.seen.len() < STEPS_MAX, |samples| samples.len() < ITEMS_MAX)
+    }
+
+    pub(super) fn note(&mut self, name: &str, numbers: Vec<u64>, sample: Sample) {
+        if self.has_room_for(name) {
+            let known = self.seen.entry(name.into()).or_default().entry(numbers).or_insert(sample);
             *known = if sample.milliseconds.is_some() { sample } else { *known };
+        }
+    }
+
+    pub(super) fn take_seen(&mut self) -> Option<Seen> {
+        Some(std::mem::take(&mut self.seen)).filter(|seen| !seen.is_empty())
+    }
+
+    pub(super) fn add_seen(&mut self, seen: Seen) {
+        for (name, samples) in seen {
+            for (numbers, sample) in samples {
+                self.note(
+                    &name,
+                    numbers,
+                    Sample {
+                        milliseconds: sample.milliseconds.map(|it| it.max(1)),
+                        host: sample.milliseconds.and(sample.host),
+                        ..sample
+                    },
+                );
+            }
         }
     }
 

@@ -77,10 +77,16 @@ impl Execution {
     /// The body of the item that the scope is in, unless that is known to fit in a chunk or the scope reads no stream.
     fn large_body(&self, id: NodeId) -> Option<StreamId> {
         let item = self.ancestry(self.nodes[id].frame).find_map(|frame| match self.frames[frame].parent {
-            Parent::Item { node, number, .. } => Some((node, number)),
+            Parent::Item { node, number, .. } => Some((node, number, &self.frames[frame])),
             _ => None,
         });
-        let body = item.and_then(|(each, number)| self.body_of(each, number));
+        let body = item.and_then(|(each, number, frame)| {
+            // A file that has come as a locator is read inside its item.
+            let fetch =
+                frame.plan.own_steps().find(|step| step.node.inputs == [0] && super::turns::wraps_fetch(self, step));
+            self.body_of(each, number)
+                .map(|body| fetch.map_or(body, |step| frame.streams[step.node.outputs[0] as usize]))
+        });
         body.filter(|&body| self.streams.may_be_large(body) && !self.nodes[id].inputs().is_empty())
     }
 

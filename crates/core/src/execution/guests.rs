@@ -61,6 +61,7 @@ impl Execution {
     fn delegate(&mut self, owner: Peer, attempt: u64, mut start: Start) {
         let contest = self.new_contest(&start);
         let (args, kept_bytes) = self.receive_arguments(owner.id, &mut start);
+        self.durations.add_earlier(std::mem::take(&mut start.lengths));
         let guest_id = self.placement.admit_guest(owner, attempt);
         if start.is_held {
             self.placement.add_remnant(Remnant::Above(guest_id), &start.place.path);
@@ -140,6 +141,8 @@ impl Execution {
         }
         if done {
             self.pass_turn_if_done(id);
+            let seen = if self.outbox.is_root() { None } else { self.durations.take_seen() };
+            seen.into_iter().for_each(|seen| self.tell_owner(id, ToOwner::Lengths(seen)));
         }
         let may_hold = self.streams.is_needed() || self.placement.has_holders();
         self.tell_owner(

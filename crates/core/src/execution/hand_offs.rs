@@ -168,6 +168,7 @@ impl Execution {
             role,
             is_held: self.placement.hold(hand_off, attempt),
             premises,
+            lengths: if plans.is_empty() { Default::default() } else { self.durations.inside(&place.name) },
             secrets: if plans.is_empty() { Vec::new() } else { self.secrets.values() },
             plans,
             plan,
@@ -308,6 +309,7 @@ impl Execution {
             }
             ToOwner::Failures { path, count } => self.pass_failures(id, path, count),
             ToOwner::Failed(outcome) => self.fail_frame(node.frame, *outcome),
+            ToOwner::Lengths(seen) => self.durations.add_seen(seen),
             ToOwner::Outgrown => outgrowing::enlarge(self, id, hand_off),
             ToOwner::Retry => self.placement.retry_elsewhere(hand_off),
             ToOwner::TurnOver { length, round_trip } => self.placement.on_turn_over(hand_off, length, round_trip),

@@ -92,7 +92,7 @@ slotmap::new_key_type! {
     pub(crate) struct NodeId;
 }
 
-pub(crate) use durations::Durations;
+pub(crate) use durations::{Durations, Earlier, Seen};
 
 pub(crate) type Plans = BTreeMap<PlanId, Arc<Plan>>;
 

@@ -1,5 +1,6 @@
 //! The owner's side of sending a pool's items ahead: which may be, and what is kept so that they can go elsewhere.
 
+use super::turns::wraps_fetch;
 use super::{Execution, NodeId, Parent, Producer};
 use crate::placement::HandOffId;
 use crate::plan::{Contents, Plan, Step, bodies};
@@ -50,6 +51,7 @@ impl Execution {
         self.nodes[id].inputs().iter().all(|&reader| {
             let stream = self.streams.stream_of(reader);
             let may_be_remote = match self.producers[stream] {
+                Producer::Node(node) if self.outbox.is_root() && wraps_fetch(self, self.nodes[node].step()) => false,
                 Producer::Node(node) => self.nodes[node].is_scope(),
                 Producer::Port(..) => true,
                 Producer::Item(..) => false,

@@ -11,6 +11,9 @@ impl Execution {
     pub(super) fn review_stalls(&mut self) {
         let mut abandoned = Vec::new();
         for stream in self.streams.take_stalled() {
+            if self.streams.is_about_to_overflow(stream) && super::each::ranking::forfeit_early_results(self) {
+                self.streams.reprieve(stream);
+            }
             let slow = self.streams.slow_reader(stream);
             let diagnosis = slow.map(|slow| self.diagnose(stream, slow)).unwrap_or_default();
             let diagnosis =

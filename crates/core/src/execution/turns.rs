@@ -37,6 +37,10 @@ fn is_fetch(step: &Step) -> bool {
     Hidden::of(&step.node.op) == Some(Hidden::Fetch)
 }
 
+pub(super) fn wraps_fetch(execution: &Execution, step: &Step) -> bool {
+    matches!(step.node.op, Op::Scope { place: Place::Root, body, .. } if execution.plans[&body].steps.first().is_some_and(is_fetch))
+}
+
 impl Execution {
     fn turn(&mut self, id: FrameId) -> Option<&mut Turn> {
         let Parent::Guest(guest) = &mut self.frames[id].parent else { return None };
@@ -55,11 +59,7 @@ impl Execution {
     /// What comes over the link: its inputs, and the bodies that it fetches for their locators.
     pub(super) fn guest_inputs(&self, id: FrameId) -> Vec<StreamId> {
         let frame = &self.frames[id];
-        let wraps_fetch = |step: &&Step| match step.node.op {
-            Op::Scope { place: Place::Root, body, .. } => self.plans[&body].steps.first().is_some_and(is_fetch),
-            _ => false,
-        };
-        let fetches = frame.plan.own_steps().filter(wraps_fetch);
+        let fetches = frame.plan.own_steps().filter(|step| wraps_fetch(self, step));
         let wires = (0..frame.plan.inputs).chain(fetches.map(|step| step.node.outputs[0]));
         wires.map(|wire| frame.streams[wire as usize]).collect()
     }

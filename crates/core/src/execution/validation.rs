@@ -116,6 +116,7 @@ impl Execution {
                 let (_, step) = territory().step(&token.place)?;
                 require(matches!(step.node.op, Op::Command(_)), "a token of a step that is no command")
             }
+            ToOwner::Lengths(_) => Ok(()),
             ToOwner::Outgrown => {
                 require(!super::outgrowing::sizes_left(self, id).is_empty(), "a call for memory that it may not have")
             }

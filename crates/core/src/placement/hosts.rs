@@ -15,22 +15,29 @@ const SLACK: f32 = 1.05;
 /// How far down a queue it looks for work that suits a slow host.
 const CANDIDATES_MAX: usize = 64;
 
-/// In milliseconds on a usual host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// In milliseconds on a usual host, in bytes, or in the program's own unit. Neither is negative.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Urgency {
-    /// The longest chain of work that begins with the item.
-    pub chain: u32,
-    pub own: u32,
+    /// The longest chain of work that begins with the item, or 0 if that is short enough to start in input order.
+    pub chain: f32,
+    pub own: f32,
+    /// Whether the item is a file, which is worth sending ahead even if that gives it the wrong lane.
+    pub is_file: bool,
 }
 
 impl Urgency {
+    /// Higher for a longer chain.
+    pub fn rank(self) -> u32 {
+        self.chain.to_bits()
+    }
+
     /// From a queue with the longest chain first: the first whose chain would still end in time from a slot that is
     /// `slowness` times as slow as the best. That is by the end of the longest, or of all that is `left`.
     pub fn choose<T>(queue: impl Iterator<Item = (Self, T)>, slowness: f32, left: f32) -> Option<T> {
         let (mut last, mut end) = (None, left);
-        for (Self { chain, own }, item) in queue.take(CANDIDATES_MAX) {
-            (last, end) = (Some(item), end.max(chain as f32));
-            if chain as f32 + own as f32 * (slowness - 1.0) <= end * SLACK {
+        for (Self { chain, own, .. }, item) in queue.take(CANDIDATES_MAX) {
+            (last, end) = (Some(item), end.max(chain));
+            if chain + own * (slowness - 1.0) <= end * SLACK {
                 break;
             }
         }
@@ -87,13 +94,23 @@ impl Placement {
         slots.nth(ahead + pool.waiting.len()).map_or(1.0, |slowness| slowness / self.least_slowness(pool))
     }
 
+    fn earliest_if_waiting(&self, pool: &Pool) -> Option<HandOffId> {
+        self.first_waiting(pool)
+            .filter(|&it| pool.members.lanes().all(|(.., lane)| self.order_in(pool, it) < self.order_in(pool, lane[0])))
+    }
+
+    /// The waiting user that no other may pass into a lane.
+    pub(super) fn next_to_queue(&self, pool: &Pool) -> Option<HandOffId> {
+        match pool.by_urgency() {
+            Some(mut queue) => self.earliest_if_waiting(pool).or_else(|| queue.next()),
+            None => pool.waiting.first().map(|&(_, it)| it),
+        }
+    }
+
     /// The fastest free member, with the most urgent item that suits it. Those with no estimate go first, and so does
     /// the pool's earliest user, since the others may be unable to finish before it.
     pub(super) fn next_by_urgency(&self, pool: &Pool) -> Option<(HandOffId, EngineId)> {
-        let is_earliest = |&it: &HandOffId| {
-            pool.members.lanes().all(|(.., lane)| self.order_in(pool, it) < self.order_in(pool, lane[0]))
-        };
-        let earliest = self.first_waiting(pool).filter(is_earliest);
+        let earliest = self.earliest_if_waiting(pool);
         let queue = earliest.into_iter().chain(pool.by_urgency()?).map(|id| (id, &self.hand_offs[id]));
         let mut queue = queue.filter(|(_, item)| pool.free_member(item).is_some()).peekable();
         let &(first, item) = queue.peek()?;
@@ -114,7 +131,8 @@ mod tests {
 
     #[test]
     fn a_slow_slot_gets_the_most_urgent_work_that_it_would_not_make_late() {
-        let queue = [(100, 50), (90, 40), (80, 10), (30, 30)].map(|(chain, own)| (Urgency { chain, own }, chain));
+        let queue = [(100, 50), (90, 40), (80, 10), (30, 30)]
+            .map(|(chain, own)| (Urgency { chain: chain as f32, own: own as f32, is_file: false }, chain));
         let choose = |slowness, left| Urgency::choose(queue.into_iter(), slowness, left);
         assert_eq!([choose(1.0, 0.0), choose(2.0, 0.0), choose(9.0, 0.0)], [Some(100), Some(80), Some(30)]);
         assert_eq!(choose(2.0, 500.0), Some(100));

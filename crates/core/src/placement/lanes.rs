@@ -49,9 +49,10 @@ impl Pool {
 
     /// Whether the item is likely to start sooner if it is sent ahead than if it waits for the first free slot.
     fn gains_by_queueing(&self, item: &Subgraph) -> bool {
+        let is_ranked = self.by_urgency().is_some() && !item.urgency.is_some_and(|it| it.is_file);
         match self.turn_length {
             // The lane would take it in the order of numbers, and whatever its host.
-            turn if self.by_urgency().is_some() && turn.is_none_or(|turn| turn >= QUEUED_WORK) => false,
+            turn if is_ranked && turn.is_none_or(|turn| turn >= QUEUED_WORK) => false,
             _ if self.lanes_max() == 1 => true,
             // Engines that are on their way may well come before the first turn ends.
             None => item.has_input && (self.wants.is_empty() || self.spare_width() == 0),
@@ -218,9 +219,8 @@ impl Placement {
         loop {
             let pool = &self.pools[id];
             let expected = pool.wants.len().saturating_mul(pool.usage.slots).min(pool.spare_width());
-            let Some(&(_, next)) =
-                pool.waiting.first().filter(|_| pool.waiting.len() > expected && !self.awaits_lane(pool))
-            else {
+            let is_due = pool.waiting.len() > expected && !self.awaits_lane(pool);
+            let Some(next) = is_due.then(|| self.next_to_queue(pool)).flatten() else {
                 return;
             };
             let Some((engine, lane)) = self.lane_for(pool, next) else { return };

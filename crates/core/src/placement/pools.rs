@@ -153,7 +153,7 @@ impl Pool {
             self.waiting_by_chain.get_or_insert_with(|| unranked.collect());
         }
         if let Some(queue) = &mut self.waiting_by_chain {
-            let entry = (Reverse(urgency.map_or(u32::MAX, |it| it.chain)), items.clone(), id);
+            let entry = (Reverse(urgency.map_or(u32::MAX, super::Urgency::rank)), items.clone(), id);
             _ = if waits { queue.insert(entry) } else { queue.remove(&entry) };
         }
         let place = self.usage.is_unordered.then(|| (path.clone(), items.clone(), id));

@@ -163,6 +163,34 @@ impl Streams {
         Some(sender.channel.as_ref().is_none_or(|channel| channel.credit.stuck))
     }
 
+    /// Whether its slowest reader is about to lose its data, for lack of room.
+    pub fn is_about_to_overflow(&self, id: StreamId) -> bool {
+        self.streams[id].stall.full_since.is_some_and(|since| self.now >= since + OVERFLOW_PATIENCE)
+    }
+
+    /// Drops all that a stream holds, as if the spool had lost it. Says whether that was anything.
+    pub fn forfeit(&mut self, id: StreamId) -> bool {
+        let held = self.lag(id);
+        if held > self.limits.whole_bytes_max {
+            let stream = &mut self.streams[id];
+            stream.buffer.trim(stream.head.offset, &mut self.spool.dropped);
+            self.drop_pages();
+            self.account(id);
+            self.touch(id);
+        }
+        held > self.limits.whole_bytes_max
+    }
+
+    /// Room has been made for it, so it begins to wait again.
+    pub fn reprieve(&mut self, id: StreamId) {
+        self.streams[id].stall.full_since = None;
+    }
+
+    /// Whether items may be read that have no place yet.
+    pub fn has_room_to_read_ahead(&self) -> bool {
+        self.usage.unread < self.limits.buffer_bytes / 2 + self.spool_quota() / 8
+    }
+
     pub fn review_stall(&mut self, id: StreamId, diagnosis: Diagnosis) {
         if self.awaits_stretch(id) && !self.may_run_ahead(id) && self.is_spool_full(id) {
             self.events.push_back(super::Event::NoRoomToCompare(id));

@@ -286,6 +286,8 @@ pub(crate) struct Start {
     pub premises: Premises,
     /// Of the earlier attempts at its commands.
     pub tokens: Vec<Token>,
+    /// How long the items in it took in earlier runs, if it comes with its plans.
+    pub lengths: crate::execution::Earlier,
 }
 
 impl Start {
@@ -379,6 +381,8 @@ pub(crate) enum ToOwner {
     Displaced,
     /// Its one command has failed and has retries left. The delegate has dropped it.
     Retry,
+    /// How long items have taken, here and below. For the root, by way of every engine between.
+    Lengths(crate::execution::Seen),
     /// A command in it has passed its `memory`, which has a larger size.
     Outgrown,
     /// A command in it has failed this often, and the delegate tries it again. With 0, it no longer does.

@@ -19,14 +19,28 @@ const MATRIX_LISTS_MAX: usize = 16;
 
 impl Checker<'_> {
     pub fn each(&mut self, call: &ast::Call, piped: Piped) -> Option<Operand> {
-        let names = ["items", "body", "width", "keep_going", "stop_early", "label", "after"];
-        let [items, body, width, keep_going, stop_early, label, after] =
+        let names = ["items", "body", "width", "keep_going", "stop_early", "label", "after", "weight"];
+        let [items, body, width, keep_going, stop_early, label, after, weight] =
             self.assign_fixed(call, piped.input, names, 2, 0)?;
         let (keep_going, stop_early) = (self.flag(keep_going, "keep_going"), self.flag(stop_early, "stop_early"));
         let (items, width, body) = (self.items(items?), self.count_setting(width, "width"), body?);
         let is_linked = after.is_some();
         if let Some(after) = after.as_ref().filter(|_| stop_early == Some(true)) {
             return self.fail(Diagnostic::at(after.span, "items that wait for one another can't stop early"));
+        }
+        if let Some(weight) = &weight {
+            if stop_early == Some(true) {
+                return self.fail(Diagnostic::at(
+                    weight.span,
+                    "with `stop_early`, items start in order, so they can't have a `weight`",
+                ));
+            } else if width == Some(Expr::Const(Value::Int(1))) {
+                let error = Diagnostic::at(
+                    weight.span,
+                    "at a `width` of 1, items start in order, so they can't have a `weight`",
+                );
+                return self.fail(error.help("give it a `width`, as in `width: 8`"));
+            }
         }
         let items = match &after {
             Some(after) => items.and_then(|items| self.ordered_items(items, label.as_ref(), after)),
@@ -40,6 +54,7 @@ impl Checker<'_> {
         let mark = self.names.mark();
         let own = item.clone().map(|item| if is_linked { own_item(item) } else { item });
         let item_label = label.as_ref().zip(own.clone()).map(|(label, own)| self.item_label(label, own, is_linked));
+        let item_weight = weight.as_ref().zip(own.clone()).map(|(weight, own)| self.item_weight(weight, own));
         self.bind(&names[0], own);
         names[1..].iter().for_each(|name| self.bind(name, earlier.clone()));
         let outer = if stop_early == Some(true) { self.catching() } else { self.context };
@@ -59,12 +74,13 @@ impl Checker<'_> {
         file_body.extend(earlier.and_then(|files| files.symbol()));
         let value: Vec<_> = value.iter().flat_map(walk::variables).collect();
         let mut item_label = item_label.unwrap_or(Some(None))?;
-        draft.named.extend(item_label.iter().flat_map(walk::variables));
+        let mut item_weight = item_weight.map_or(Some(None), |weight| weight.map(Some))?;
+        draft.named.extend(item_label.iter().chain(&item_weight).flat_map(walk::variables));
         let outer = self.builder.captures([&mut draft], &[&value[..], &file_body].concat());
         let inner =
             Ports { args: [&outer.args[..], &value].concat(), inputs: [&file_body[..], &outer.inputs].concat() };
         let places = numbered(&inner.args);
-        item_label.iter_mut().for_each(|label| walk::rename(label, &mut |symbol| places[&symbol]));
+        item_label.iter_mut().chain(&mut item_weight).for_each(|it| walk::rename(it, &mut |symbol| places[&symbol]));
         let owner = match (stop_early?, keep_going?) {
             (true, _) => Owner::Search,
             (false, true) => Owner::KeepGoing,
@@ -72,7 +88,9 @@ impl Checker<'_> {
         };
         let body = self.builder.add(draft, &inner, owner);
         self.searches.extend((owner == Owner::Search).then_some((body, call.name.span)));
-        let op = Op::Each { body, width, stop_early: None, item_label, is_linked };
+        self.weighted.extend(weight.map(|weight| (body, weight.span)));
+        let weight = item_weight.map(Box::new);
+        let op = Op::Each { body, width, stop_early: None, item_label, weight, has_locators: false, is_linked };
         let each = node("each", op, outer.arg_exprs(), [&[items], &outer.inputs[..]].concat());
         let joined = files_back(self.join_results(each, result, piped.place), files_at);
         Some(self.assertions.noting(joined, grounds))
@@ -92,6 +110,32 @@ impl Checker<'_> {
             return self.fail(error.help("put what it needs into the items, with `map`"));
         }
         Some(is_known.then_some(text))
+    }
+
+    fn item_weight(&mut self, weight: &Given, item: Operand) -> Option<Expr> {
+        let ((names, body), mark) = (self.lambda_syntax(weight, 1)?, self.names.mark());
+        self.bind(&names[0], Some(item));
+        let found = self.pure_value("a weight", body);
+        self.names.forget(mark);
+        let (ty, amount) = found?;
+        let amount =
+            if ty == Ty::Int { amount } else { self.value_of(Operand::Value(ty, amount), &Ty::Float, body.span)? };
+        if !self.builder.blocks_in(&amount).is_empty() {
+            let error = Diagnostic::at(body.span, "a weight can't wait for a block");
+            return self.fail(error.help("put what it needs into the items, with `map`"));
+        }
+        Some(amount)
+    }
+
+    /// Once every graph is closed.
+    pub fn reject_weights_where_order_shows(&mut self) {
+        for (body, span) in std::mem::take(&mut self.weighted) {
+            if self.builder.reaches(body, |op| runs_once(op) || Hidden::of(op) == Some(Hidden::Approval)) {
+                let title =
+                    "items that hold `once`, `live` or an approval start in order, so they can't have a `weight`";
+                self.report(Diagnostic::at(span, title).help("to choose their order, put `sort_by` before the `each`"));
+            }
+        }
     }
 
     /// How many items an `each` with `stop_early` runs is down to timing, so none may leave anything behind.
@@ -165,8 +209,15 @@ impl Checker<'_> {
             checker.export(bytes)
         });
         let body = self.builder.add(draft, &Ports { args: vec![text], inputs: Vec::new() }, Owner::Other);
-        let op =
-            Op::Each { body, width: Expr::Const(Value::Int(1)), stop_early: None, item_label: None, is_linked: false };
+        let op = Op::Each {
+            body,
+            width: Expr::Const(Value::Int(1)),
+            stop_early: None,
+            item_label: None,
+            weight: None,
+            has_locators: false,
+            is_linked: false,
+        };
         self.emit_at(node("bytes", op, Vec::new(), vec![strings]), like, place)
     }
 

@@ -89,6 +89,8 @@ struct Checker<'a> {
     named_blocks: Vec<crate::emit::Symbol>,
     /// The body and the place of each `each` with `stop_early`.
     searches: Vec<(GraphId, Span)>,
+    /// The body of every `each` that has a `weight`.
+    weighted: Vec<(GraphId, Span)>,
     /// The bodies of hand-offs, and the names of pools, whose `memory` has several sizes.
     enlargeable: Vec<(GraphId, Span)>,
     enlargeable_pools: Vec<crate::emit::Symbol>,
@@ -137,6 +139,7 @@ pub fn check(
         context: Context::default(),
         named_blocks: Vec::new(),
         searches: Vec::new(),
+        weighted: Vec::new(),
         enlargeable: Vec::new(),
         enlargeable_pools: Vec::new(),
         tries: Default::default(),
@@ -157,6 +160,7 @@ pub fn check(
     checker.compile_treatments();
     checker.reject_endless_recursion();
     checker.reject_searches_with_effects();
+    checker.reject_weights_where_order_shows();
     checker.reject_enlarging_once();
     let (main, parameters) = checker.main(path)?;
     let finally = checker.finally(&parameters)?;

@@ -185,7 +185,7 @@ impl Execution {
         let (number, waits) = (each.head + each.items.len() as u64, !each.items.is_empty());
         let eager = number > each.front;
         each.parking.remove(number);
-        ranking::hold(self, id, number, &value);
+        ranking::hold(self, id, number, &value, piece);
         let read = self.streams.pos(self.items_reader(id));
         let header = if let Piece::FileStart(header) = piece { Some(header) } else { None };
         let (body, parcel) = header.map(|header| self.begin_body(id, number, header, read)).unzip();

@@ -4,6 +4,7 @@ use super::known_text::KnownTexts;
 use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
+use crate::emit::{runs_once, walk};
 use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,6 +96,16 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
         let input = (step.0, wiring.node(step).inputs[0]);
         if located.contains_key(&input) && !is_fetched_for(&fetched, input, step, 0) {
             wiring.node_mut(step).op = Hidden::Ranges.op();
+        }
+    }
+    for wire in Vec::from_iter(located.keys().copied().filter(|&wire| wiring.is_files(wire))) {
+        for reader in wiring.readers(wire).to_vec() {
+            if let Reader::Node { node, port: 0 } = reader
+                && !is_fetched_for(&fetched, wire, (wire.0, node), 0)
+                && let Op::Each { has_locators, .. } = &mut wiring.node_mut((wire.0, node)).op
+            {
+                *has_locators = true;
+            }
         }
     }
     mounters.into_iter().for_each(|step| expect_locators(wiring, step));
@@ -208,10 +219,31 @@ impl<'a> Search<'a> {
             Use::Opens => true,
             Use::Ignores | Use::Passes { drops: true, .. } => false,
             Use::Passes { leaves: true, .. } if !is_local => false,
+            Use::Passes { .. } if self.may_start_largest_first(wire.0, reader) => false,
             Use::Passes { to, .. } => {
                 distance >= DISTANCE_MAX || to.into_iter().all(|next| self.is_all_needed(next, is_local, distance + 1))
             }
         }
+    }
+
+    /// Whether it is an `each` of commands, which must see its files' sizes before it reads any of them.
+    fn may_start_largest_first(&self, graph: usize, reader: Reader) -> bool {
+        let Reader::Node { node, port: 0 } = reader else { return false };
+        let Op::Each { body, width, stop_early: None, .. } = &self.wiring.node((graph, node)).op else { return false };
+        let (mut seen, mut pending, mut has_command) = (BTreeSet::from([*body]), vec![*body], false);
+        while let Some(id) = pending.pop() {
+            for node in &self.wiring.graphs[id as usize].nodes {
+                if runs_once(&node.op) {
+                    return false;
+                }
+                has_command |= matches!(node.op, Op::Command(_));
+                pending.extend(walk::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
+            }
+        }
+        // Away from the root, files that it had yet to read couldn't be sent ahead.
+        let callers = std::iter::successors(self.wiring.only_caller(graph), |step| self.wiring.only_caller(step.0));
+        let is_away = callers.take(DISTANCE_MAX).any(|step| is_hand_off(self.wiring.node(step)));
+        has_command && !is_away && *width != Expr::Const(Value::Int(1))
     }
 
     /// Whether the locators of objects can get from this reader to a command's `mounted`.

@@ -72,8 +72,8 @@ pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
             match change {
                 Change::Pass(step, route) => {
                     wiring.node_mut(step).args.insert(0, route);
-                    if let Op::Each { item_label: Some(label), .. } = &mut wiring.node_mut(step).op {
-                        make_room(label);
+                    if let Op::Each { item_label, weight, .. } = &mut wiring.node_mut(step).op {
+                        item_label.iter_mut().chain(weight.as_deref_mut()).for_each(make_room);
                     }
                     routes.extend(walk::bodies(&wiring.node(step).op));
                 }
