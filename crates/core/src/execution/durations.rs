@@ -66,14 +66,14 @@ impl Estimates {
 
 /// By the name that an `each` has in all of the items around it: each item's key and length.
 pub(crate) type Earlier = BTreeMap<String, Vec<(u32, u32)>>;
-/// By that name, and then by the numbers of the item and of those around it.
-pub(crate) type Seen = BTreeMap<String, BTreeMap<Vec<u64>, Sample>>;
+/// By that name. Each has the numbers of its item and of those around it.
+pub(crate) type Seen = BTreeMap<String, Vec<(Vec<u64>, Sample)>>;
 
 #[derive(Default)]
 pub(crate) struct Durations {
     earlier: Earlier,
     estimates: BTreeMap<String, Arc<Estimates>>,
-    seen: Seen,
+    seen: BTreeMap<String, BTreeMap<Vec<u64>, Sample>>,
 }
 
 fn makespan(lengths: &[u32], slots: usize) -> f64 {
@@ -118,7 +118,8 @@ impl Durations {
     }
 
     pub(super) fn take_seen(&mut self) -> Option<Seen> {
-        Some(std::mem::take(&mut self.seen)).filter(|seen| !seen.is_empty())
+        let seen = std::mem::take(&mut self.seen).into_iter().map(|(name, samples)| (name, Vec::from_iter(samples)));
+        Some(Seen::from_iter(seen)).filter(|seen| !seen.is_empty())
     }
 
     pub(super) fn add_seen(&mut self, seen: Seen) {
