@@ -14,6 +14,8 @@ COUNT = f"{TRACE}; seq $N; exit $X"
 HEAD = f"{TRACE}; head -n $N; exit $X"
 # Its trace shows that it saw the end of its input.
 ADD = f"while read n; do echo $((n + N)); done; {TRACE}; exit $X"
+# It writes the numbers up to `$N` to the pipe `up`, and the same backwards to `down`. It never opens `idle`.
+SPLIT = f"{TRACE}; seq $N -1 1 > down; for n in $(seq $N); do echo $n >> up; done; exit $X"
 # It prints the files in its folder and then `$N`, and writes the same to `$F`.
 GATHER = f'{TRACE}; all=$(find . -type f | sort | xargs -r cat; echo $N); echo "$all" | tee "$F"; exit $X'
 
@@ -38,6 +40,14 @@ def gather(scope: Scope, inputs: list[Value], env: dict[str, Value]) -> Bundle:
     lines = [*(line for path in sorted(folder) for line in folder[path]), f"{env['N']}\n"]
     end = [scope.fail()] if env["X"] else []
     return result([*lines, *end], end[0] if end else 0, [file(env["F"], lines), *end])
+
+
+def split(scope: Scope, env: dict[str, Value], check: bool | list[int]) -> Bundle:
+    """Each pipe ends as `stdout` would."""
+    status = run_command(scope, COUNT, Stream([]), env, check).parts["status"]
+    lines, end = printed(COUNT, env["N"], []), [status] if failure_among([status]) else []
+    pipes = {"up": [*lines, *end], "down": [*reversed(lines), *end], "idle": end}
+    return Bundle(result(end, status).parts | {"pipes": Bundle({name: Stream(it) for name, it in pipes.items()})})
 
 
 def run_command(scope: Scope, script: str, stdin: Value, env: dict[str, Value], check: bool | list[int]) -> Bundle:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from textwrap import indent
 
-from commands import ADD, COUNT, GATHER, HEAD, PAUSE
+from commands import ADD, COUNT, GATHER, HEAD, PAUSE, SPLIT
 from dice import Dice
 from jobs import job
 from rearranging import to_files, to_numbers
@@ -234,7 +234,17 @@ def status(dice: Dice, at: Setting) -> str:
 
 
 def printed(dice: Dice, at: Setting) -> str:
-    return f"({command(dice, at)}{dice.pick(['', '.stdout'])} | parse_json<Int>())"
+    text = f"({command(dice, at)}{dice.pick(['', '.stdout'])} | parse_json<Int>())"
+    return piped(dice.child(), at) if dice.rarely(0.25) and at.has("output_pipes") else text
+
+
+def piped(dice: Dice, at: Setting) -> str:
+    options = ', output_pipes: ["up", "down", "idle"]' + after(dice, at)
+    if dice.rarely(0.25):
+        options += dice.pick([", check: [0, 1]", ", repeatable: true"])
+    name, call = at.name("v"), shell(SPLIT, f"{expression(INT, dice, at)} % 5", dice, at, options) + hand_off(dice, at)
+    pipes = ", ".join(f"{name}.pipes.{dice.pick(['up', 'down', 'idle'])}" for _ in range(dice.number(2, 3)))
+    return f"({braces([f'let {name} = {call}', f'concat({pipes}) | parse_json<Int>()'])})"
 
 
 def sink(dice: Dice, at: Setting) -> str:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, islice, product
 
-from commands import GATHER, gather, run_command, run_steps
+from commands import GATHER, SPLIT, gather, run_command, run_steps, split
 from scope import Scope
 from values import Bundle, Failure, Stream, Value, failure_among, file, files_in
 
@@ -196,6 +196,8 @@ class Library:
 
     def sh(self, *arguments: Value, env: Value, check: Value = True, **options: Value) -> Value:
         *stdin, script = arguments
+        if script.endswith(SPLIT):
+            return split(self.scope, env, check)
         if script.endswith(GATHER):
             inputs = [files_in(options[name]) for name in ("shared", "files", "mounted") if name in options]
             return gather(self.scope, inputs, env)

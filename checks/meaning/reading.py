@@ -100,5 +100,6 @@ def failed_result(callee: str, scope: Scope, failure: Failure) -> Value:
             return connections.get(treatment.result, failure)
         return Bundle({one.name: connections[str(one.type)] for one in treatment.result})
     if callee in ("sh", "steps"):
-        return Bundle({"stdout": connections["Stream"], "files": connections["Stream"], "status": failure})
+        streams = dict.fromkeys(["stdout", "files", "pipes"], connections["Stream"])
+        return Bundle(streams | {"status": failure})
     return connections["Block" if callee in GIVE_BLOCKS else "Stream"]

@@ -22,6 +22,7 @@ FEATURES = {
     "unread_each": "an `each` with commands, of whose result little or nothing is read",
     "stop_early": "`stop_early`",
     "stdin": "commands that read a stream, which may fail",
+    "output_pipes": "commands with `output_pipes`",
     "early_readers": "`take`, `first` and `head`",
     "sink_results": "steps that wait for a sink's result",
     "sink_after": "`after:` on sinks",

@@ -186,6 +186,11 @@ impl Runner {
         self.control(id, |controls| controls.read(output, bytes_max.max(1)));
     }
 
+    /// The same for one of its `output_pipes`, which `Piped` answers.
+    pub fn read_pipe(&self, id: u64, pipe: usize, bytes_max: usize) {
+        self.control(id, |controls| controls.read_pipe(pipe, bytes_max.max(1)));
+    }
+
     /// Confirms the last `Log` event.
     pub fn log_saved(&self, id: u64) {
         self.control(id, Controls::log_saved);

@@ -53,6 +53,7 @@ pub fn run(runner: &Runner, id: u64, order: CommandOrder) {
         CommandOrder::EndInput { input } => runner.end_input(id, input),
         CommandOrder::Basis(basis) => runner.give_basis(id, basis),
         CommandOrder::Read { output, bytes_max } => runner.read(id, output, bytes_max),
+        CommandOrder::ReadPipe { pipe, bytes_max } => runner.read_pipe(id, pipe, bytes_max),
         CommandOrder::LogSaved => runner.log_saved(id),
         CommandOrder::StopWorkers => runner.stop_workers(id),
         CommandOrder::Unshare => runner.unshare(id),

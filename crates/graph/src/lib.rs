@@ -27,8 +27,8 @@ mod value;
 pub use command::{
     AttachedFile, Attachment, Basis, Bodies, CacheRequest, CacheTask, CachedChunk, CachedPart, Command, CommandEvent,
     CommandOption, CommandOutcome, CommandOutput, CommandSpec, EmitWhen, FailedTest, Findings, HostProgram, Lack,
-    Limits, OnFailure, OptionKind, OptionRow, Provenance, SavedOutput, Service, ServiceProgram, SharedTree, Standing,
-    StepId, StepSettings, Tests, Usage, When, platform, waits_for_miss,
+    Limits, OnFailure, OptionKind, OptionRow, PIPES_MAX, Provenance, SavedOutput, Service, ServiceProgram, SharedTree,
+    Standing, StepId, StepSettings, Tests, Usage, When, platform, waits_for_miss,
 };
 pub use confinement::Confinement;
 pub use eval::{Arena, EvalError, Folded, Folding, Items, Lambda, View, drop_borrowed_patterns, eval};

@@ -3,7 +3,7 @@
 //! A program is a set of graphs that refer to one another by number, so recursion needs no special form. A running
 //! graph has *variables*: the arguments that it was started with, and then its own `values`.
 
-use crate::{Command, CommandOption, Expr, NeedsExpr, OnFailure, Shape, Type};
+use crate::{Command, CommandOption, CommandOutput, Expr, NeedsExpr, OnFailure, Shape, Type};
 use serde::{Deserialize, Serialize};
 
 /// A place in [`Program::graphs`].
@@ -113,6 +113,14 @@ pub struct Node {
 }
 
 impl Node {
+    /// Where a command has this among its outputs.
+    pub fn port_of(&self, output: CommandOutput) -> usize {
+        match &self.op {
+            Op::Command(command) if output == CommandOutput::Failures => command.pipe_ports().end,
+            _ => output as usize,
+        }
+    }
+
     /// The output of a linked `each` that its own items read parts of, whether or not any step reads it.
     pub fn output_for_items(&self) -> Option<WireId> {
         matches!(self.op, Op::Each { is_linked: true, .. }).then(|| self.outputs[0])
@@ -128,7 +136,7 @@ pub enum Op {
     /// described on a second output.
     Builtin { name: String, lambdas: Vec<Expr> },
     /// Its inputs are the streams that its options give, in the options' order. Its outputs are those of
-    /// [`crate::CommandOutput`], in order. Only a caught command has the last.
+    /// [`crate::CommandOutput`], in order, with its `output_pipes` before the last, which only a caught command has.
     Command(Box<Command>),
     /// Runs `body` with `args`, on the node's own inputs and outputs. Every call of a treatment, every `let` that
     /// holds nodes and every `on` is one, so each can be moved while it runs.

@@ -57,6 +57,9 @@ struct Arguments {
     /// The share of commands that need more than the first size in their `memory`
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     outgrowing: u64,
+    /// The share of commands that have `output_pipes`, of those that could
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    output_pipes: u64,
     /// Let each of a seed's runs reuse the commands that those before it finished
     #[arg(long)]
     reuse: bool,
@@ -113,6 +116,7 @@ impl Arguments {
         options.learning = if self.wrong_history { Learning::Nonsense } else { Learning::Nothing };
         options.recipe.restart_percent = self.restarts;
         options.recipe.outgrowing_percent = self.outgrowing;
+        options.recipe.output_pipes_percent = self.output_pipes;
         (options.recipe.cached_percent, options.reuses) = (self.cached, self.reuse);
         options.recipe.feeds_followers = self.reuse;
         options.dormancy = self.dormancy;

@@ -132,6 +132,11 @@ impl Process {
         process
     }
 
+    /// What it has written to one of its `output_pipes`: the same as to `stdout` and `stderr`, by turns.
+    pub fn piped(&self, pipe: usize) -> &[u8] {
+        [&self.stdout, &self.stderr][pipe % 2]
+    }
+
     pub fn wants_input(&self) -> bool {
         self.script.head.is_none_or(|head| self.input_bytes < head)
     }

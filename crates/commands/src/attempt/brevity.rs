@@ -42,7 +42,11 @@ impl Default for Brevity {
 fn is_self_contained(spec: &CommandSpec) -> bool {
     let has_others = !spec.later_steps.is_empty() || !spec.services.is_empty();
     let talks = spec.stdin || !spec.pipes.is_empty() || spec.worker || spec.live || !spec.checkpoint_files.is_empty();
-    !has_others && !talks && !spec.read[CommandOutput::Files as usize] && spec.emit.is_empty()
+    !has_others
+        && !talks
+        && !spec.read[CommandOutput::Files as usize]
+        && spec.emit.is_empty()
+        && spec.output_pipes.is_empty()
 }
 
 impl Brevity {

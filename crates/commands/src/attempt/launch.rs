@@ -3,17 +3,17 @@
 use super::diagnosis::Program;
 use super::folder::Folder;
 use super::input::{Input, Unread};
-use super::output::Output;
+use super::output::{Outlet, Output};
 use super::services::{PROBE, SERVICE};
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure, trouble};
-use super::{checkpoint, emit};
+use super::{checkpoint, emit, output_pipes};
 use crate::container::cdi::DEVICES_VARIABLE;
 use crate::guard::{Awaited, Launch, Process};
 use crate::script;
 use crate::shortage::Shortage;
 use bytes::Bytes;
-use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen};
+use offshoot_graph::{CommandOutcome, CommandOutput, CommandSpec, EmitWhen, PIPES_MAX};
 use offshoot_os::supervise::{
     ADDED_ENV_VARIABLE, CallPipe, MESSAGE_ENDS_MAX, NamedPipe, PASS_ENV_VARIABLE, PipeEnd, PipeReader, PipeWriter,
     is_shortage,
@@ -22,8 +22,7 @@ use offshoot_os::{os_str_bytes, path_bytes, path_from_bytes};
 use std::io;
 use std::sync::Arc;
 
-const NAMED_PIPES_MAX: usize = 100;
-const _: () = assert!(NAMED_PIPES_MAX + 5 <= MESSAGE_ENDS_MAX);
+const _: () = assert!(PIPES_MAX + 5 <= MESSAGE_ENDS_MAX);
 /// More than any system accepts. It keeps what the guard is sent small.
 const ARGUMENT_BYTES_MAX: usize = 8 << 20;
 
@@ -63,7 +62,9 @@ pub struct Launched {
     pub is_brief: bool,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
+    /// `stdout`, `stderr`, and then the `output_pipes`, which have these identities.
     pub outputs: Vec<Output>,
+    pub output_pipes: Vec<u64>,
     pub timer: Timer,
 }
 
@@ -91,9 +92,9 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
         Err("Windows can't tell what a step has left of its input, so several `steps` can't have `stdin` there. \
              Give it in `files`"
             .into())
-    } else if spec.pipes.len() > NAMED_PIPES_MAX {
-        Err(format!("a command can have at most {NAMED_PIPES_MAX} pipes"))
-    } else if let Some(name) = spec.pipes.iter().find(|name| name.contains('/')) {
+    } else if spec.pipes.len() + spec.output_pipes.len() > PIPES_MAX {
+        Err(format!("a command can have at most {PIPES_MAX} pipes"))
+    } else if let Some(name) = spec.pipes.iter().chain(&spec.output_pipes).find(|name| name.contains('/')) {
         Err(format!("{name:?} can't be the name of a pipe"))
     } else {
         Ok(argvs)
@@ -125,7 +126,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
         match try_launch(attempt, folder, (step, argv), is_brief).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
-                if step == spec.fed_step() {
+                if !matches!(step, SERVICE | PROBE) {
                     remove_pipes(attempt, folder).await;
                 }
                 shortage.wait(&error).await?;
@@ -153,7 +154,8 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
 
 /// Whoever opened a named pipe that has no writer any more would wait for ever.
 pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
-    let names: Vec<_> = attempt.spec.pipes.iter().map(|name| folder.work().join(name)).collect();
+    let names: Vec<_> =
+        attempt.spec.pipes.iter().chain(&attempt.spec.output_pipes).map(|name| folder.work().join(name)).collect();
     attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
 }
 
@@ -173,11 +175,27 @@ async fn try_launch(
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
+    let written = match step {
+        SERVICE | PROBE => Vec::new(),
+        _ => match output_pipes::make(attempt, folder).await? {
+            Ok(written) => written,
+            Err(shortage) => return Ok(Err(shortage)),
+        },
+    };
+    let output_pipes = Vec::from_iter(written.iter().map(|(_, end)| end.identity()));
     let mut timer = Timer::new(attempt.is_sandboxed());
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
-    let launch = Launch { has_mount_device: mount_device.is_some(), is_brief, ..describe(attempt, step, argv, folder) };
+    let launch = Launch {
+        has_mount_device: mount_device.is_some(),
+        is_brief,
+        output_pipes: output_pipes.clone(),
+        ..describe(attempt, step, argv, folder)
+    };
     let pipes = Pipes::new(attempt, step, named, &mut timer).and_then(|mut pipes| {
+        for (number, (pipe, end)) in written.into_iter().enumerate() {
+            pipes.add_output(Outlet::Pipe(number), (pipe, end), false, step, &mut timer);
+        }
         pipes.ends.extend(mount_device.transpose()?);
         Ok(pipes)
     });
@@ -189,7 +207,15 @@ async fn try_launch(
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
-    Ok(started.map(|pid| Launched { process, pid, is_brief, inputs, outputs, timer: timer.for_process(pid) }))
+    Ok(started.map(|pid| Launched {
+        process,
+        pid,
+        is_brief,
+        inputs,
+        outputs,
+        output_pipes,
+        timer: timer.for_process(pid),
+    }))
 }
 
 struct Pipes {
@@ -206,11 +232,7 @@ impl Pipes {
         let mut unread = stdin_end.as_ref().filter(|_| step < spec.later_steps.len()).map(Unread::new).transpose()?;
         let mut pipes = Self { inputs: Vec::new(), outputs: Vec::new(), ends: Vec::from_iter(stdin_end) };
         for (name, logged) in [(CommandOutput::Stdout, spec.log || !spec.read[0]), (CommandOutput::Stderr, true)] {
-            let (pipe, end) = PipeReader::new()?;
-            let pipe = Arc::new(pipe);
-            timer.watch_output(&pipe);
-            pipes.outputs.push(Output { name, pipe, logged, step, transcript: None, printed: Arc::default() });
-            pipes.ends.push(end);
+            pipes.add_output(Outlet::Standard(name), PipeReader::new()?, logged, step, timer);
         }
         let stdin = stdin.map(|stdin| (None, stdin));
         for (name, pipe) in stdin.into_iter().chain(named.into_iter().map(|(name, pipe)| (Some(name), pipe))) {
@@ -222,6 +244,20 @@ impl Pipes {
             pipes.inputs.push(Input { writer: pipes.inputs.len(), pipe, name, unread: unread.take() });
         }
         Ok(pipes)
+    }
+
+    fn add_output(
+        &mut self,
+        name: Outlet,
+        (pipe, end): (PipeReader, PipeEnd),
+        logged: bool,
+        step: usize,
+        timer: &mut Timer,
+    ) {
+        let pipe = Arc::new(pipe);
+        timer.watch_output(&pipe);
+        self.outputs.push(Output { name, pipe, logged, step, transcript: None, printed: Arc::default() });
+        self.ends.push(end);
     }
 }
 
@@ -289,8 +325,10 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         true => ([spec.keep.clone(), spec.keep_optional.clone()], spec.emit.clone()),
         false => Default::default(),
     };
-    let gives_files =
-        kept.iter().chain([&emitted, &spec.reports]).any(|it| !it.is_empty()) || !spec.cache_folders.is_empty();
+    let has_read_pipe = spec.pipes_read.contains(&true);
+    let gives_files = has_read_pipe
+        || kept.iter().chain([&emitted, &spec.reports]).any(|it| !it.is_empty())
+        || !spec.cache_folders.is_empty();
     let awaited = match step {
         SERVICE => Awaited::All,
         _ if gives_files || step < spec.later_steps.len() => Awaited::Session,
@@ -299,7 +337,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let prints_outputs = !matches!(step, SERVICE | PROBE) && !spec.worker;
     let read =
         [CommandOutput::Stdout, CommandOutput::Stderr].map(|output| prints_outputs && spec.read[output as usize]);
-    let keeps_files = kept.iter().chain([&emitted, &spec.cache_folders]).any(|it| !it.is_empty());
+    let keeps_files = has_read_pipe || kept.iter().chain([&emitted, &spec.cache_folders]).any(|it| !it.is_empty());
     let awaits_daemons = prints_outputs && keeps_files && !spec.daemons;
     let container = container.map(|container| container.keeper);
     let account = attempt.account.id();
@@ -321,5 +359,6 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         awaits_daemons,
         read,
         is_brief: false,
+        output_pipes: Vec::new(),
     }
 }

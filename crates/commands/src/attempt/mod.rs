@@ -24,6 +24,7 @@ mod modes;
 mod mounted;
 mod moving;
 mod output;
+mod output_pipes;
 mod prefetch;
 mod records;
 mod remains;
@@ -77,11 +78,13 @@ pub struct Controls {
     attempt: Arc<Attempt>,
     feeds: Vec<mpsc::UnboundedSender<Feed>>,
     reads: Vec<mpsc::UnboundedSender<usize>>,
+    pipe_reads: Vec<mpsc::UnboundedSender<usize>>,
 }
 
 pub struct Inbox {
     feeds: Vec<Feeds>,
     reads: [Reads; 3],
+    pipe_reads: Vec<Reads>,
     pub shared: Option<SharedTree>,
 }
 
@@ -170,6 +173,10 @@ impl Controls {
         self.reads.get(output as usize).map(|reads| reads.send(bytes_max));
     }
 
+    pub fn read_pipe(&self, pipe: usize, bytes_max: usize) {
+        self.pipe_reads.get(pipe).map(|reads| reads.send(bytes_max));
+    }
+
     pub fn go(&self) {
         self.attempt.allowed.set(()).ok();
     }
@@ -187,6 +194,7 @@ impl Controls {
         self.attempt.abandoned.set(()).ok();
         self.feeds.clear();
         self.reads.clear();
+        self.pipe_reads.clear();
     }
 
     pub fn interrupt(&self) {
@@ -219,6 +227,7 @@ impl Attempt {
         let input_count = spec.inputs().len();
         let (feeders, feeds): (_, Vec<_>) = (0..input_count).map(|_| mpsc::unbounded_channel()).unzip();
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
+        let (pipe_askers, pipe_reads) = spec.output_pipes.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let [allowed, interrupted, killed, abandoned, is_flawed, has_cut_service] = Default::default();
         let secrets = resources.forms_of(&spec.hidden);
         let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
@@ -264,10 +273,16 @@ impl Attempt {
             disk_excess: SetOnce::new(),
             checkpointing: Default::default(),
         });
-        let controls = Controls { attempt: attempt.clone(), feeds: feeders, reads: vec![stdout.0, stderr.0, files.0] };
+        let controls = Controls {
+            attempt: attempt.clone(),
+            feeds: feeders,
+            reads: vec![stdout.0, stderr.0, files.0],
+            pipe_reads: pipe_askers,
+        };
         let inbox = Inbox {
             feeds: feeds.into_iter().enumerate().map(|(input, receiver)| Feeds::new(input, receiver)).collect(),
             reads: [stdout.1, stderr.1, files.1],
+            pipe_reads,
             shared: None,
         };
         (attempt, controls, inbox)
@@ -330,7 +345,7 @@ impl Attempt {
     }
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
-        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], .. } = inbox;
+        let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], pipe_reads, .. } = inbox;
         let emitted = emit::Patterns::new(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.glob.clone())?;
         reports::glob(&self.spec).map_err(CommandOutcome::Failed)?;
@@ -345,7 +360,7 @@ impl Attempt {
         let basis = Box::pin(checkpoint::await_basis(self, &mut feeds)).await?;
         cover_token()?;
         if self.spec.worker {
-            let inbox = Inbox { feeds, reads: [stdout_reads, stderr_reads, file_reads], shared: None };
+            let inbox = Inbox { feeds, reads: [stdout_reads, stderr_reads, file_reads], pipe_reads, shared: None };
             return Box::pin(self.run_item(folder, &argvs[0], files, keep, inbox)).await;
         }
         self.start_container(folder).await?;
@@ -357,7 +372,8 @@ impl Attempt {
         Box::pin(self.note_given(folder)).await?;
         Box::pin(self.count_stop_signals()).await?;
         _ = self.disk_base.set(folder.base().into());
-        let reads = [stdout_reads, stderr_reads].map(|reads| Arc::new(Mutex::new(reads)));
+        let reads = [stdout_reads, stderr_reads].into_iter().chain(pipe_reads);
+        let reads = Vec::from_iter(reads.map(|reads| Arc::new(Mutex::new(reads))));
         let (unwanted, has_succeeded) = (SetOnce::new(), SetOnce::new());
         let run = async {
             let (result, tasks) = self.run_with_services(folder, &argvs, feeds, &reads).await;

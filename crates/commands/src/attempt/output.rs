@@ -1,4 +1,4 @@
-//! Carries `stdout` or `stderr` to its reader and to the log. Bytes stay in the pipe until both can take them, unless
+//! Carries `stdout`, `stderr` or one of the `output_pipes` to its reader and to the log. Bytes stay in the pipe until both can take them, unless
 //! they come fast enough for [`Gathering`].
 //!
 //! The reader of `stderr` gets what the log does, with secrets masked.
@@ -9,7 +9,7 @@ use super::tail::Tail;
 use super::{Attempt, Reads, Step, broken_pipe};
 use crate::mask::Mask;
 use bytes::Bytes;
-use offshoot_graph::{CommandEvent, CommandOutput, Piece};
+use offshoot_graph::{CommandEvent, CommandOutput, CommandSpec, Piece};
 use offshoot_os::supervise::PipeReader;
 use std::io;
 use std::sync::Arc;
@@ -21,8 +21,30 @@ pub const LOG_BYTES_MAX: usize = 64 << 10;
 /// How long a line that ends like the start of a secret waits for the next.
 const WRAP_PATIENCE: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outlet {
+    Standard(CommandOutput),
+    Pipe(usize),
+}
+
+impl Outlet {
+    fn is_read(self, spec: &CommandSpec) -> bool {
+        match self {
+            Self::Standard(output) => spec.read[output as usize],
+            Self::Pipe(pipe) => spec.pipes_read[pipe],
+        }
+    }
+
+    fn event(self, data: Bytes) -> CommandEvent {
+        match self {
+            Self::Standard(output) => CommandEvent::Output { output, pieces: vec![Piece::Data(data)] },
+            Self::Pipe(pipe) => CommandEvent::Piped { pipe, data },
+        }
+    }
+}
+
 pub struct Output {
-    pub name: CommandOutput,
+    pub name: Outlet,
     pub pipe: Arc<PipeReader>,
     pub logged: bool,
     pub step: usize,
@@ -55,6 +77,8 @@ impl Output {
     async fn carry_all(&self, attempt: &Attempt, reads: &mut Reads) -> io::Result<()> {
         let mut record = if self.logged {
             Record::All(Mask::new(attempt.secrets.clone()))
+        } else if let Outlet::Pipe(_) = self.name {
+            Record::Last(Tail::of_nothing())
         } else {
             Record::Last(Tail::new(&attempt.spec.hidden))
         };
@@ -128,9 +152,7 @@ impl Output {
             let data = transcript.recall(&attempt.resources, given, request.unwrap_or(LOG_BYTES_MAX)).await?;
             given += data.len() as u64;
             match (request, &mut *record) {
-                (Some(_), _) => {
-                    attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] })
-                }
+                (Some(_), _) => attempt.emit(self.name.event(data)),
                 (None, Record::All(mask)) => self.give_masked(attempt, reads, mask.pass(data)).await,
                 (None, Record::Last(_)) => {}
             }
@@ -165,7 +187,7 @@ impl Output {
             Record::Last(tail) => tail.add(&attempt.resources, &data).await,
         }
         if request.is_some() && self.may_give(attempt).await {
-            attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
+            attempt.emit(self.name.event(data));
         }
         Ok(Carried { bytes: length, request })
     }
@@ -185,7 +207,7 @@ impl Output {
                 let data = chunk.split_to(chunk.len().min(request.unwrap_or(usize::MAX)));
                 tail.add(&attempt.resources, &data).await;
                 if request.is_some() && self.may_give(attempt).await {
-                    attempt.emit(CommandEvent::Output { output: self.name, pieces: vec![Piece::Data(data)] });
+                    attempt.emit(self.name.event(data));
                 }
             }
         }
@@ -197,7 +219,7 @@ impl Output {
     }
 
     fn is_masked(&self, attempt: &Attempt) -> bool {
-        self.name == CommandOutput::Stderr && !attempt.spec.hidden.is_empty()
+        self.name == Outlet::Standard(CommandOutput::Stderr) && !attempt.spec.hidden.is_empty()
     }
 
     /// Masking holds some bytes back and frees others, so its text is known before a request is taken for it.
@@ -207,14 +229,13 @@ impl Output {
             && let Some(bytes_max) = self.next_request(attempt, reads).await
             && self.may_give(attempt).await
         {
-            let pieces = vec![Piece::Data(text.split_to(text.len().min(bytes_max)))];
-            attempt.emit(CommandEvent::Output { output: self.name, pieces });
+            attempt.emit(self.name.event(text.split_to(text.len().min(bytes_max))));
         }
     }
 
     /// `None` if nobody wants any more.
     async fn next_request(&self, attempt: &Attempt, reads: &mut Reads) -> Option<usize> {
-        if !attempt.spec.read[self.name as usize] {
+        if !self.name.is_read(&attempt.spec) {
             return None;
         }
         let _blocked = attempt.resources.activity.waiting.one();

@@ -4,6 +4,7 @@ use super::brevity::Trial;
 use super::folder::Folder;
 use super::launch::{Launched, launch, remove_pipes};
 use super::output::Output;
+use super::output_pipes::check_not_replaced;
 use super::services::Services;
 use super::timeout::Timer;
 use super::{Attempt, Feeds, Reads, Step};
@@ -59,7 +60,7 @@ impl Attempt {
         folder: &Folder,
         argvs: &[Vec<Bytes>],
         feeds: Vec<Feeds>,
-        reads: &[Arc<Mutex<Reads>>; 2],
+        reads: &[Arc<Mutex<Reads>>],
     ) -> (Step<i64>, PipeTasks) {
         let (mut services, mut tasks) = (Services::default(), PipeTasks::default());
         let run = async {
@@ -82,7 +83,7 @@ impl Attempt {
         folder: &Folder,
         argvs: &[Vec<Bytes>],
         feeds: Vec<Feeds>,
-        reads: &[Arc<Mutex<Reads>>; 2],
+        reads: &[Arc<Mutex<Reads>>],
         tasks: &mut PipeTasks,
     ) -> Step<i64> {
         let (mut feeds, mut status, mut failure) = (feeds, 0, None);
@@ -154,13 +155,13 @@ impl Attempt {
         folder: &Folder,
         (step, argv): (usize, &[Bytes]),
         feeds: Vec<Feeds>,
-        reads: &[Arc<Mutex<Reads>>; 2],
+        reads: &[Arc<Mutex<Reads>>],
         tasks: &mut PipeTasks,
     ) -> Step<i64> {
         let is_dated = self.spec.check.is_none() && self.spec.emit_when.is_some() && !self.spec.later_steps.is_empty();
         let began = if is_dated { Some(Box::pin(self.next_tick(folder)).await?) } else { None };
         let trial = Trial::begin();
-        let Launched { process, is_brief, inputs, mut outputs, timer, .. } =
+        let Launched { process, is_brief, inputs, mut outputs, output_pipes, timer, .. } =
             match launch(self, folder, step, argv).await {
                 Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
                 launched => launched?,
@@ -180,6 +181,12 @@ impl Attempt {
             outputs.drain(..).zip(reads).for_each(|output| _ = tasks.spawned.spawn(carry(output)));
         }
         let result = if let Poll::Ready(result) = early { result } else { verdict.await };
+        let result = match result {
+            Ok(status) if !output_pipes.is_empty() && !self.abandoned.initialized() => {
+                Box::pin(check_not_replaced(self, folder, &output_pipes)).await.map(|()| status)
+            }
+            result => result,
+        };
         self.resources.brevity.note(&self.spec, &trial, &outputs);
         tasks.unbegun.extend(outputs.into_iter().zip(reads).map(|output| Box::pin(carry(output)) as _));
         self.conclude_step(step, &result);

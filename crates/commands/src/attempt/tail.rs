@@ -21,6 +21,7 @@ pub struct Tail {
     end: VecDeque<u8>,
     /// After a gap, only the mask sees this much of `end`. So it knows a secret's base64 that began some lines earlier.
     lead_bytes: usize,
+    keeps_nothing: bool,
 }
 
 impl Tail {
@@ -28,7 +29,15 @@ impl Tail {
         Self { lead_bytes: 2 * secrets.iter().map(Bytes::len).max().unwrap_or(0), ..Self::default() }
     }
 
+    /// For an output that is never logged.
+    pub fn of_nothing() -> Self {
+        Self { keeps_nothing: true, ..Self::default() }
+    }
+
     pub async fn add(&mut self, resources: &Resources, data: &Bytes) {
+        if self.keeps_nothing {
+            return;
+        }
         let excess = (self.end.len() + data.len()).saturating_sub(self.lead_bytes + END_BYTES_MAX);
         // Nothing is logged until a zero byte has left the end, so what is before one needn't stay in it.
         let staying = excess.saturating_sub(self.end.len());

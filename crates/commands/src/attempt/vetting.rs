@@ -21,7 +21,7 @@ impl Attempt {
 
     /// Call it before the first program starts.
     pub(super) async fn count_stop_signals(&self) -> Step<()> {
-        if self.is_trusted_early() && self.spec.read.contains(&true) {
+        if self.is_trusted_early() && self.spec.has_reader() {
             _ = self.stop_signals.set(self.guard.stop_signals().await?);
         }
         Ok(())

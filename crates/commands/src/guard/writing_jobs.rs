@@ -34,6 +34,8 @@ pub struct WritingJobs {
     awaits_daemons: bool,
     /// Those that the program reads.
     outputs: Vec<Output>,
+    /// The guard itself holds these open. So their writers are awaited as those of kept files are.
+    output_pipes: Vec<u64>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
     /// Since when only daemons have been left, and whether the files have been looked at.
@@ -64,6 +66,7 @@ impl WritingJobs {
             kind: launch.awaited,
             awaits_daemons: launch.awaits_daemons,
             outputs: outputs.collect::<io::Result<_>>()?,
+            output_pipes: launch.output_pipes.clone(),
             ..Self::default()
         })
     }
@@ -71,13 +74,14 @@ impl WritingJobs {
     /// Whether they may be waiting for the rest of the program. One that prints without end always is, so that excuses them
     /// only until those that lead to an output have worked for a whole grace period.
     pub fn are_held_up(&mut self, survivors: &[Survivor], now: Duration, grace: Duration) -> bool {
-        let writers = writers_behind(self.outputs.iter().map(|it| it.identity).collect(), survivors);
+        let pipes = Vec::from_iter(self.outputs.iter().map(|it| it.identity).chain(self.output_pipes.iter().copied()));
+        let writers = writers_behind(pipes.clone(), survivors);
         let used: Duration = writers.iter().map(|it| it.cpu_time).sum();
         if let Some((then, used_then)) = self.last_look.replace((now, used)) {
             self.worked += used.saturating_sub(used_then).min(now.saturating_sub(then));
         }
         let mut full = survivors.iter().flat_map(|it| &it.full_outputs);
-        self.worked <= grace && full.any(|&pipe| self.outputs.iter().any(|it| it.identity == pipe))
+        self.worked <= grace && full.any(|pipe| pipes.contains(pipe))
     }
 
     /// If an output is still open, who keeps it so: the first of the line of processes that leads to it.

@@ -125,6 +125,7 @@ impl Bench {
                 | CommandEvent::Used(_)
                 | CommandEvent::NextStep(_)
                 | CommandEvent::Unaccountable
+                | CommandEvent::Piped { .. }
                 | CommandEvent::Found(_)
                 | CommandEvent::Attached(_)
                 | CommandEvent::CachedOutput { .. }

@@ -3,6 +3,7 @@
 mod basis;
 mod looking_up;
 mod losses;
+mod output_pipes;
 mod reading_on;
 mod repeating;
 mod thawing;
@@ -83,6 +84,7 @@ pub(crate) struct CommandRun {
     put_off_until: Option<Time>,
     /// Whether a request for each output is outstanding.
     reading: [bool; 3],
+    output_pipes: output_pipes::OutputPipes,
     /// Whether it is killed when its readers stop.
     stoppable: bool,
     retries: i64,
@@ -182,6 +184,8 @@ impl Execution {
         }
         let mut spec = command.specify(|expr| eval(expr, &values.variables, values.value_bytes_max))?;
         spec.read = STREAMS.map(|output| self.is_read(id, output));
+        let output_pipes = output_pipes::OutputPipes::new(self, id, command);
+        spec.pipes_read = output_pipes.are_read();
         let status_read = self.is_read(id, CommandOutput::Status);
         let retries = spec.retries;
         self.recall_failures(id);
@@ -236,8 +240,9 @@ impl Execution {
             provenance: if spec.cache_request.is_some() { Provenance::NONE } else { self.new_provenance(id, number) },
             feeds: vec![Feed::Ready; self.nodes[id].inputs().len()],
             reading: [false; 3],
+            output_pipes,
             usage: Default::default(),
-            stoppable: command.is_stoppable && spec.check.is_none() && !status_read && spec.read.contains(&true),
+            stoppable: command.is_stoppable && spec.check.is_none() && !status_read && spec.has_reader(),
             retries,
             paused_until,
             on_failure: command.on_failure,
@@ -613,7 +618,9 @@ impl Execution {
         }
         let read =
             STREAMS.map(|output| self.is_read(id, output).then_some((output, self.nodes[id].outs[output as usize])));
-        if self.command(id).stoppable && read.iter().flatten().all(|&(_, out)| self.streams.is_unwanted(out)) {
+        let pipes = output_pipes::read_by_program(self, id);
+        let mut outs = read.iter().flatten().map(|&(_, out)| out).chain(pipes.iter().map(|&(_, out)| out));
+        if self.command(id).stoppable && outs.all(|out| self.streams.is_unwanted(out)) {
             let command = self.command(id).id;
             self.commands.remove(command);
             self.explain_reading_on(id);
@@ -633,6 +640,7 @@ impl Execution {
                 }
             }
         }
+        pipes.into_iter().for_each(|(pipe, out)| output_pipes::ask(self, id, pipe, out));
         (0..self.nodes[id].inputs().len()).for_each(|input| self.feed(id, input));
         self.look_up_if_due(id);
         self.give_basis_if_fed(id);
@@ -776,7 +784,8 @@ impl Execution {
                 self.on_exit(id, outcome);
             }
             Some(Exit::Stopped) => {
-                let end = |port| if port == CommandOutput::Failures as usize { End::Full } else { End::Short };
+                let failures = self.nodes[id].step().node.port_of(CommandOutput::Failures);
+                let end = |port| if port == failures { End::Full } else { End::Short };
                 self.finish_ports(id, end, Bytes::new(), Cut::new());
             }
         }
@@ -897,6 +906,7 @@ impl Execution {
                     self.command(id).stretches.iter_mut().for_each(|it| it.note(output, head, bytes_min));
                 }
             }
+            CommandEvent::Piped { pipe, data } => output_pipes::take(self, id, pipe, data),
             CommandEvent::CachedOutput { output, parts } => {
                 let out = self.take_output(id, output);
                 self.produce_stamped(id, out, Vec::new());
@@ -1030,7 +1040,8 @@ impl Execution {
     }
 
     fn give_last(&mut self, id: NodeId, output: CommandOutput, value: &Value) {
-        self.produce_stamped(id, self.nodes[id].outs[output as usize], vec![Piece::Data(item::to_bytes(value))]);
+        let out = self.nodes[id].outs[self.nodes[id].step().node.port_of(output)];
+        self.produce_stamped(id, out, vec![Piece::Data(item::to_bytes(value))]);
         let state = self.command(id).stretches.as_ref().map(|it| it.to_state()).unwrap_or_default();
         self.finish(id, End::Full, state, Cut::new());
     }

@@ -53,11 +53,11 @@ impl Execution {
         let node = &self.nodes[id];
         let blocks = node.readers[..node.blocks_ended].iter().map(|&reader| self.streams.pos(reader).end);
         let awaited = node.step().after.map(|step| &self.nodes[self.frames[node.frame].nodes[step as usize]]);
-        let port = if self.gates_failures(id) { CommandOutput::Failures as usize } else { 0 };
         let awaited = awaited.and_then(|awaited| {
             let (last, contents) = (awaited.checkpoints.last()?, awaited.step().contents);
             // A `once` command may have been saved before an input of it failed.
             let ins = last.ins.iter().filter(|_| contents.has(Contents::ONCE) && !contents.has(Contents::LIVE));
+            let port = if self.gates_failures(id) { awaited.step().node.port_of(CommandOutput::Failures) } else { 0 };
             let own = last.outs.get(port)?.end;
             ins.map(|pos| pos.end).find(|end| end.is_failure() && !own.is_failure()).or(Some(own))
         });

@@ -39,7 +39,7 @@ impl Execution {
     pub(super) fn gates_failures(&self, id: NodeId) -> bool {
         let (steps, gate) = (&self.nodes[id].plan.steps, self.nodes[id].step());
         let command = gate.after.map(|step| &steps[step as usize].node);
-        let failures = command.and_then(|it| it.outputs.get(CommandOutput::Failures as usize));
+        let failures = command.and_then(|it| it.outputs.get(it.port_of(CommandOutput::Failures)));
         failures
             .is_some_and(|&wire| steps.iter().any(|it| it.node.inputs == [wire] && it.node.blocks == gate.node.blocks))
     }

@@ -233,7 +233,12 @@ pub enum CommandOrder {
         output: CommandOutput,
         bytes_max: usize,
     },
-    /// The same for a cache request, which may answer with [`CommandEvent::CachedOutput`].
+    /// The same for one of its `output_pipes`.
+    ReadPipe {
+        pipe: usize,
+        bytes_max: usize,
+    },
+    /// As `Read` for a cache request, which may answer with [`CommandEvent::CachedOutput`].
     ReadOrRefer {
         output: CommandOutput,
         bytes_max: usize,

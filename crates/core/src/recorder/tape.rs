@@ -342,7 +342,10 @@ impl Tape {
             CommandEvent::Found(ref findings) => self.findings = Some(findings.clone()),
             CommandEvent::Used(usage) => self.usage = Some(usage),
             CommandEvent::Unaccountable => {}
-            CommandEvent::Ready | CommandEvent::Hit { .. } | CommandEvent::CachedOutput { .. } => {}
+            CommandEvent::Ready
+            | CommandEvent::Hit { .. }
+            | CommandEvent::Piped { .. }
+            | CommandEvent::CachedOutput { .. } => {}
             CommandEvent::Output { output, pieces } => {
                 self.record(output as usize, pieces, room, out);
                 return self.serve(now, out);

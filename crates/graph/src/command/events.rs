@@ -10,7 +10,7 @@ pub enum CommandOutput {
     Files,
     /// Never asked of the runner: it comes with [`CommandOutcome::Accepted`].
     Status,
-    /// Nor is this: a stream of at most one [`crate::Failure`].
+    /// Nor is this: a stream of at most one [`crate::Failure`]. Its port follows those of any `output_pipes`.
     Failures,
 }
 
@@ -55,7 +55,9 @@ pub enum CommandEvent {
     Closed { input: usize },
     /// Answers one request for output. Never empty.
     Output { output: CommandOutput, pieces: Vec<Piece> },
-    /// Takes the place of that for a hit, if the request allows it.
+    /// The same for one of its `output_pipes`.
+    Piped { pipe: usize, data: Bytes },
+    /// Takes the place of `Output` for a hit, if the request allows it.
     CachedOutput { output: CommandOutput, parts: Vec<CachedPart> },
     /// Something that it printed. The next waits until this one is confirmed.
     Log(Bytes),

@@ -10,6 +10,8 @@ pub enum OptionKind {
     FileStream,
     /// Any number of inputs. Its value lists their names.
     Pipes,
+    /// The names of outputs, as a literal list.
+    PipeNames,
     /// Blocks to wait for. Its value only says that there are some.
     Blocks,
     /// Its value lists pairs of a name and a text.
@@ -70,7 +72,9 @@ impl OptionKind {
     pub fn default(self) -> Option<Value> {
         match self {
             Self::ByteStream | Self::FileStream | Self::Blocks | Self::Switch | Self::Flag => Some(Value::Bool(false)),
-            Self::Pipes | Self::Variables | Self::Services | Self::Globs => Some(Value::List([].into())),
+            Self::Pipes | Self::PipeNames | Self::Variables | Self::Services | Self::Globs => {
+                Some(Value::List([].into()))
+            }
             Self::Statuses | Self::OptOut => Some(Value::Bool(true)),
             Self::Count => Some(Value::Int(0)),
             Self::Duration | Self::EmitWhen => None,
@@ -87,6 +91,7 @@ impl OptionKind {
             Self::ByteStream => "`Stream<Byte>`",
             Self::FileStream => "`Stream<File>`",
             Self::Pipes => "`(a: x, \"b.ts\": y)`",
+            Self::PipeNames => "`[\"a\", \"b.ts\"]`, a literal",
             Self::Blocks => "`[blocks]`",
             Self::Variables => "`{ NAME: value }` or `Map<String, String>`",
             Self::Services => "`(name: (run: program, ready: program))`",
@@ -126,6 +131,7 @@ pub(super) mod held {
     pub type ByteStream = bool;
     pub type FileStream<Given = bool> = Given;
     pub type Pipes = Vec<String>;
+    pub type PipeNames = Vec<String>;
     pub type Blocks = bool;
     pub type Variables = Vec<(String, Bytes)>;
     pub type Services = Vec<super::Service>;

@@ -25,6 +25,9 @@ use kinds::held::FromValue;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// Of a command's `pipes` and `output_pipes` together.
+pub const PIPES_MAX: usize = 100;
+
 /// An `exec`, `sh` or `steps`. The blocks of its `after` are among the node's `blocks`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
@@ -100,7 +103,14 @@ impl Command {
     pub fn may_be_reused(&self) -> bool {
         let has_input = self.options.keys().any(|option| option.row().kind.is_input());
         let is_effect = self.has(CommandOption::Once) || self.has(CommandOption::Live);
-        has_input && !is_effect && !self.is_cached() && !self.has_times_packed
+        has_input && !is_effect && !self.is_cached() && !self.has_times_packed && self.pipe_ports().is_empty()
+    }
+
+    /// The places of its `output_pipes` among its node's outputs. That of its failures comes next.
+    pub fn pipe_ports(&self) -> std::ops::Range<usize> {
+        let names = self.options.get(&CommandOption::OutputPipes);
+        let count = if let Some(Expr::Const(names)) = names { names.as_slice().len() } else { 0 };
+        CommandOutput::Failures as usize..CommandOutput::Failures as usize + count
     }
 
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
@@ -156,6 +166,8 @@ impl Command {
             }
             spec.set(option, &value);
         }
+        // A tape would have no copy of them.
+        spec.freeze &= spec.output_pipes.is_empty();
         // One that is named in both may hold products.
         spec.dependency_folders.retain(|folder| !spec.cache_folders.contains(folder));
         spec.cache_folders.extend_from_slice(&spec.dependency_folders);

@@ -84,6 +84,9 @@ macro_rules! options {
             pub hidden: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
             pub read: [bool; 3],
+            /// The same for each of its `output_pipes`.
+            #[serde(skip)]
+            pub pipes_read: Vec<bool>,
             /// Whether what it printed and kept is wanted even if it is rejected or times out.
             pub salvage: bool,
             /// What its failure would lead to, unless that is another attempt.
@@ -126,6 +129,10 @@ macro_rules! options {
                 match option {
                     $(CommandOption::$option => self.$field = held::FromValue::from_value(value),)*
                 }
+            }
+
+            pub fn has_reader(&self) -> bool {
+                self.read.contains(&true) || self.pipes_read.contains(&true)
             }
 
             /// The option that each input comes from, in the order of the inputs' numbers.
@@ -224,4 +231,8 @@ options! {
         "`true` has a `live` command [start again](live.md) by itself if it is lost. Its output follows what was saved."
     Daemons daemons: Switch, keyed: true,
         "`true` lets the [daemons](commands.md#how-a-command-ends) that it leaves be killed, although it keeps files."
+    OutputPipes output_pipes: PipeNames, keyed: true, not_with(Worker, "gives one answer for each item"),
+        not_with(Cache, "keeps no copy of them"), not_with(Live, "saves no place in them"),
+        not_with(Checkpoint, "can't carry on part of the way through them"),
+        "More byte streams that it gives, by writing to [named pipes](commands.md#several-outputs) in the folder. They come out as `pipes`."
 }

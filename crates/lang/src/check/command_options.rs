@@ -10,7 +10,7 @@ use super::{Checker, all};
 use crate::diagnostics::{Diagnostic, Span};
 use crate::emit::Symbol;
 use crate::syntax::ast::{self, ExprKind};
-use offshoot_graph::{BinaryOp, CommandOption, EmitWhen, Expr, OptionKind, OptionRow, Value};
+use offshoot_graph::{BinaryOp, CommandOption, EmitWhen, Expr, OptionKind, OptionRow, PIPES_MAX, Value};
 use std::collections::BTreeMap;
 
 const HOW_TO_DECLARE: &str = "give it `emit_when: \"named\"`, and have it print each finished file's path to the pipe \
@@ -27,6 +27,7 @@ pub struct Options {
     pub blocks: Vec<Symbol>,
     /// Its `check`, if that is a `Bool`.
     pub is_checked: Option<Expr>,
+    pub output_pipes: Vec<String>,
 }
 
 impl Checker<'_> {
@@ -98,6 +99,7 @@ impl Checker<'_> {
             OptionKind::Flag => return Some(Expr::Const(Value::Bool(self.flag(Some(given), name)?))),
             OptionKind::EmitWhen => return self.emit_when(given),
             OptionKind::Pipes => return self.pipes(given, &mut options.inputs),
+            OptionKind::PipeNames => return self.output_pipes(given, options),
             OptionKind::Variables => return self.variables(given, &mut options.secrets),
             OptionKind::Services => return self.services(given),
             OptionKind::Blocks => {
@@ -160,13 +162,47 @@ impl Checker<'_> {
             other => self.fail(self.mismatch(span, "a bundle of byte streams, `(a: x, b: y)`", &other))?,
         };
         let names = all(pipes.into_iter().map(|(name, stream)| {
-            if matches!(&*name, "" | "." | "..") || name.contains(['/', '\0']) {
-                return self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of a pipe")));
-            }
+            self.check_pipe_name(&name, span)?;
             inputs.push(self.coerce(stream, &Ty::stream(Ty::Byte), span)?.symbol()?);
             Some(Value::string(&*name))
         }));
         Some(Expr::Const(Value::List(names?.into())))
+    }
+
+    fn check_pipe_name(&mut self, name: &str, span: Span) -> Option<()> {
+        match matches!(name, "" | "." | "..") || name.contains(['/', '\0']) {
+            true => self.fail(Diagnostic::at(span, format!("{name:?} can't be the name of a pipe"))),
+            false => Some(()),
+        }
+    }
+
+    fn output_pipes(&mut self, given: Given, options: &mut Options) -> Option<Expr> {
+        let refusal = |span| {
+            Diagnostic::at(span, "`output_pipes` must be a list of names that are written out")
+                .help("as in `output_pipes: [\"low\", \"high\"]`. Each is then a part of the result's `pipes`")
+        };
+        let Source::Written(ast::Expr { kind: ExprKind::List(written), .. }) = given.source else {
+            return self.fail(refusal(given.span));
+        };
+        let inputs = options.values.get(&CommandOption::Pipes);
+        let mut names = if let Some(Expr::Const(inputs)) = inputs { inputs.as_slice().to_vec() } else { Vec::new() };
+        let input_count = names.len();
+        if input_count + written.len() > PIPES_MAX {
+            return self.fail(Diagnostic::at(given.span, format!("a command can have at most {PIPES_MAX} pipes")));
+        }
+        for item in written {
+            let ExprKind::Literal(value @ Value::String(name)) = &item.kind else {
+                return self.fail(refusal(item.span));
+            };
+            let Ok(name) = str::from_utf8(name) else { return self.fail(refusal(item.span)) };
+            self.check_pipe_name(name, item.span)?;
+            if names.contains(value) {
+                return self.fail(Diagnostic::at(item.span, format!("the command has another pipe named {name:?}")));
+            }
+            names.push(value.clone());
+            options.output_pipes.push(name.into());
+        }
+        Some(Expr::Const(Value::List(names.split_off(input_count).into())))
     }
 
     pub fn variables(&mut self, env: Given, secrets: &mut Vec<String>) -> Option<Expr> {

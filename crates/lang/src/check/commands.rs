@@ -36,7 +36,7 @@ impl Checker<'_> {
             }),
         };
         let written = CommandOption::ALL.iter().zip(arguments).filter_map(|(&option, own)| Some((option, own?)));
-        let Options { values, secrets, inputs, blocks, is_checked } =
+        let Options { values, secrets, inputs, blocks, is_checked, output_pipes } =
             self.command_options(written.collect(), &names)?;
         let command = Command {
             argv: argv?,
@@ -54,7 +54,7 @@ impl Checker<'_> {
             is_reused: false,
         };
         let node = Node { blocks, ..node(&call.name.text, Op::Command(command.into()), Vec::new(), inputs) };
-        let like = self.new_parameter(&results(!steps.is_empty()), &mut std::iter::empty());
+        let like = self.new_parameter(&results(!steps.is_empty(), &output_pipes), &mut std::iter::empty());
         let first_own = self.builder.next_symbol();
         let mut result = self.emit_at(node, like, piped.place);
         if is_checked.as_ref().is_some_and(|it| *it != Expr::Const(Value::Bool(true))) {
@@ -150,9 +150,11 @@ fn without_indentation(script: &[u8]) -> Vec<u8> {
 }
 
 /// In the order of [`offshoot_graph::CommandOutput`].
-fn results(has_steps: bool) -> Ty {
+fn results(has_steps: bool, output_pipes: &[String]) -> Ty {
     let status = if has_steps { Ty::list(Ty::Int) } else { Ty::Int };
     let bytes = Ty::stream(Ty::Byte);
+    let pipes = Ty::Bundle(output_pipes.iter().map(|name| (name.as_str().into(), bytes.clone())).collect());
     let parts = [("stdout", bytes.clone()), ("stderr", bytes), ("files", Ty::stream(Ty::File)), ("status", status)];
-    Ty::Bundle(parts.map(|(name, ty)| (name.into(), ty)).into())
+    let parts = parts.into_iter().chain((!output_pipes.is_empty()).then_some(("pipes", pipes)));
+    Ty::Bundle(parts.map(|(name, ty)| (name.into(), ty)).collect())
 }

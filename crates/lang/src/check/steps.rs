@@ -92,7 +92,11 @@ impl Checker<'_> {
         span: Span,
     ) -> Option<()> {
         let Operand::Bundle(parts) = result else { return Some(()) };
-        let Some((_, Operand::Value(ty @ Ty::List(_), list))) = parts.last_mut() else { return Some(()) };
+        let Some((_, Operand::Value(ty @ Ty::List(_), list))) =
+            parts.get_mut(offshoot_graph::CommandOutput::Status as usize)
+        else {
+            return Some(());
+        };
         let status = |place: usize| Expr::Index(list.clone().into(), Expr::Const(Value::Int(place as i64)).into());
         let mut fields = BTreeMap::new();
         for (place, step) in steps.iter().enumerate() {

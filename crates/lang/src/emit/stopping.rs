@@ -190,7 +190,8 @@ impl Fates<'_> {
             Some(View { graph, streams, status: status.leaves_by, joined })
         };
         let has_reports = matches!(&command.op, Op::Command(it) if it.has(CommandOption::Reports));
-        let own = View { graph: id, streams: only(status - 1), status, joined: Fate::READ };
+        let streams = (0..command.outputs.len()).map(bit).fold(0, |all, one| all | one) & !status;
+        let own = View { graph: id, streams: only(streams), status, joined: Fate::READ };
         let views = reach(step_out(self, id, command, &own).filter(|_| !has_reports), |view| {
             let users = self.wiring.users[view.graph as usize].iter().filter(|_| !view.is_whole());
             let outer = users.filter_map(|&(graph, node)| {

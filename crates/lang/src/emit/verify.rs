@@ -94,7 +94,10 @@ fn verify_ports(graphs: &[(Graph, Owner)], graph: &Graph, node: &Node, rules: Ru
             let form = |option: &CommandOption| if option.row().kind == OptionKind::FileStream { Files } else { Bytes };
             require(command.inputs().iter().map(form).eq(inputs.iter().copied()), "a command reads what it is given")?;
             require(
-                outputs.iter().copied().eq([Bytes, Bytes, Files, Block].into_iter().chain(failures)),
+                outputs.iter().copied().eq([Bytes, Bytes, Files, Block]
+                    .into_iter()
+                    .chain(command.pipe_ports().map(|_| Bytes))
+                    .chain(failures)),
                 "a command has its outputs",
             )?;
         }

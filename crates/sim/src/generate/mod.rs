@@ -11,6 +11,7 @@ mod failures;
 mod hoarding;
 mod linking;
 mod nesting;
+mod output_pipes;
 mod restarts;
 mod results;
 mod scope;
@@ -107,6 +108,8 @@ pub struct Recipe {
     pub restart_percent: u64,
     /// Of the commands, in a program that has no `once` or `live`: how many need more than their first `memory`.
     pub outgrowing_percent: u64,
+    /// Of the commands that could have `output_pipes`.
+    pub output_pipes_percent: u64,
     /// Whether some commands look at what those that they wait for have done to the world outside.
     pub has_followers: bool,
     /// Whether those have an input, so that they can be reused.
@@ -125,6 +128,7 @@ impl Default for Recipe {
             checkpoint_percent: 0,
             restart_percent: 0,
             outgrowing_percent: 0,
+            output_pipes_percent: 0,
             has_followers: false,
             feeds_followers: false,
         }
@@ -203,6 +207,7 @@ fn draw(seed: u64, recipe: &Recipe) -> Generated {
         checkpoints::add(&generator.generated.text, recipe.checkpoint_percent, &mut Dice::new(seed, "checkpoints"));
     let text = sizes::add(&text, recipe.outgrowing_percent, &mut Dice::new(seed, "sizes"));
     let text = restarts::add(&text, recipe.restart_percent, &mut Dice::new(seed, "restarts"));
+    let text = output_pipes::add(&text, recipe.output_pipes_percent, &mut Dice::new(seed, "output pipes"));
     Generated { text, ..generator.generated }
 }
 

@@ -340,7 +340,7 @@ impl Interpreter<'_> {
             let takes_back = command.on_failure == OnFailure::Catch;
             (self.reference.takes_back, self.retried) =
                 (self.reference.takes_back || takes_back, self.retried || takes_back);
-            return Ok(vec![Stream::failed(level); 5]);
+            return Ok(vec![Stream::failed(level); command.pipe_ports().end + 1]);
         }
         let spec = command.specify(|expr| offshoot_graph::eval(expr, variables, VALUE_BYTES_MAX));
         let spec = spec.map_err(|error| format!("{error:?}"))?;
@@ -382,13 +382,10 @@ impl Interpreter<'_> {
             }
         }
         let (files, status) = process.exit();
-        Ok(vec![
-            bytes(process.stdout.into()),
-            bytes(process.stderr.into()),
-            files.into(),
-            block(&Value::Int(status)),
-            failures,
-        ])
+        let pipes = Vec::from_iter((0..spec.output_pipes.len()).map(|pipe| bytes(process.piped(pipe).to_vec().into())));
+        let own =
+            [bytes(process.stdout.into()), bytes(process.stderr.into()), files.into(), block(&Value::Int(status))];
+        Ok(own.into_iter().chain(pipes).chain([failures]).collect())
     }
 }
 

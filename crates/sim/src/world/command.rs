@@ -20,6 +20,14 @@ struct Pipe {
     closed: bool,
 }
 
+/// One of its `output_pipes`.
+#[derive(Debug)]
+struct OutputPipe {
+    is_read: bool,
+    request: Option<usize>,
+    given: usize,
+}
+
 /// How far a command that waits for its files, or for leave to start, has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Hold {
@@ -62,6 +70,7 @@ pub struct Command {
     requests: [Option<usize>; 3],
     /// How much of `stdout` and `stderr` has been given out.
     given: [usize; 2],
+    output_pipes: Vec<OutputPipe>,
     pub saved: Option<SavedOutput>,
     files: VecDeque<Piece>,
     pipe_bytes: usize,
@@ -102,6 +111,11 @@ impl Command {
             read: spec.read,
             requests: [None; 3],
             given: spec.saved.map_or([0; 2], |saved| [saved.stdout_bytes as usize, saved.stderr_bytes as usize]),
+            output_pipes: spec
+                .pipes_read
+                .iter()
+                .map(|&is_read| OutputPipe { is_read, request: None, given: 0 })
+                .collect(),
             saved: spec.saved,
             files: VecDeque::new(),
             pipe_bytes: dice.magnitude(1..=4096) as usize,
@@ -170,6 +184,10 @@ impl Command {
                 let index = OUTPUTS.iter().position(|known| *known == output).filter(|index| self.read[*index]);
                 bytes_max > 0 && index.is_some_and(|index| self.requests[index].replace(bytes_max).is_none())
             }
+            CommandOrder::ReadPipe { pipe, bytes_max } => {
+                let pipe = self.output_pipes.get_mut(pipe).filter(|pipe| pipe.is_read && bytes_max > 0);
+                pipe.is_some_and(|pipe| pipe.request.replace(bytes_max).is_none())
+            }
             CommandOrder::Basis(basis) => {
                 self.awaits_basis = false;
                 self.basis.get_or_insert(basis).step == basis.step
@@ -198,11 +216,12 @@ impl Command {
         for index in 0..OUTPUTS.len() {
             events.extend(self.answer(index, dice));
         }
+        (0..self.output_pipes.len()).for_each(|pipe| events.extend(self.answer_pipe(pipe, dice)));
         if self.logs_left > 0 && !self.log_unsaved {
             (self.logs_left, self.log_unsaved) = (self.logs_left - 1, true);
             events.push(CommandEvent::Log(Bytes::from_static(b"working\n")));
         }
-        let drained = (0..2).all(|index| self.pending(index).is_empty()) && self.files.is_empty();
+        let drained = self.fullest_pipe() == 0 && self.files.is_empty();
         let over = |outcome: &&CommandOutcome| {
             drained || self.lacks_memory() || !(self.salvage || matches!(outcome, CommandOutcome::Accepted(_)))
         };
@@ -234,7 +253,7 @@ impl Command {
             self.exit(true, events);
             return true;
         }
-        if (0..2).any(|index| self.pending(index).len() > self.pipe_bytes) {
+        if self.fullest_pipe() > self.pipe_bytes {
             return false;
         }
         let Some(&input) = self.unread.front().filter(|_| self.process.wants_input()) else {
@@ -274,6 +293,25 @@ impl Command {
     fn pending(&self, index: usize) -> &[u8] {
         let printed = [&self.process.stdout, &self.process.stderr][index];
         if self.read[index] { printed.get(self.given[index]..).unwrap_or_default() } else { &[] }
+    }
+
+    fn pending_in_pipe(&self, pipe: usize) -> &[u8] {
+        let OutputPipe { is_read, given, .. } = self.output_pipes[pipe];
+        if is_read { &self.process.piped(pipe)[given..] } else { &[] }
+    }
+
+    fn fullest_pipe(&self) -> usize {
+        let pipes = (0..self.output_pipes.len()).map(|pipe| self.pending_in_pipe(pipe));
+        (0..2).map(|index| self.pending(index)).chain(pipes).map(<[u8]>::len).max().unwrap_or(0)
+    }
+
+    fn answer_pipe(&mut self, pipe: usize, dice: &mut Dice) -> Option<CommandEvent> {
+        let most = self.output_pipes[pipe].request?;
+        let most = if dice.percent(25) { dice.range(1..=most as u64) as usize } else { most };
+        let data = Bytes::copy_from_slice(self.pending_in_pipe(pipe).chunks(most).next()?);
+        self.output_pipes[pipe].given += data.len();
+        self.output_pipes[pipe].request = None;
+        Some(CommandEvent::Piped { pipe, data })
     }
 
     fn answer(&mut self, index: usize, dice: &mut Dice) -> Option<CommandEvent> {

@@ -4,6 +4,7 @@ mod checkpoints;
 mod emitted;
 mod forced_ends;
 mod lasting;
+mod output_pipes;
 mod scripts;
 mod snapshots;
 mod surroundings;

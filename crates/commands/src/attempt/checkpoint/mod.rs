@@ -44,7 +44,8 @@ impl Checkpointing {
     pub fn follow(&self, outputs: &mut [Output], read: [bool; 3]) {
         let transcripts = self.transcripts.get().into_iter().flatten().filter_map(Weak::upgrade);
         for (output, transcript) in outputs.iter_mut().zip(transcripts) {
-            output.transcript = read[output.name as usize].then(|| transcript.following(&output.pipe));
+            output.transcript = matches!(output.name, super::output::Outlet::Standard(name) if read[name as usize])
+                .then(|| transcript.following(&output.pipe));
         }
         _ = self.is_launched.set(());
     }

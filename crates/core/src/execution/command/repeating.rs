@@ -8,46 +8,70 @@ use crate::execution::{Execution, NodeId};
 use crate::streams::StreamId;
 use crate::{Outcome, Status};
 use bytes::Bytes;
-use offshoot_graph::{CommandOutput, Op};
+use offshoot_graph::{CommandOutput, Node, Op};
 
 const STRETCHES_MAX: usize = 256;
+/// For all of a command's `output_pipes`, so that its state fits in a checkpoint.
+const PIPE_STRETCHES_MAX: usize = 2048;
 
 /// The offset and digest at the end of each stretch of one output.
 type Ends = Vec<(u64, u64)>;
 
 /// The state in an attempt's last checkpoint.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default)]
 pub(super) struct Stretches {
     ends: [Ends; STREAMS.len()],
+    /// They follow in the state, if there are any.
+    pipes: Vec<Ends>,
+}
+
+/// A stretch has at least `bytes_min`. They are joined as the output grows, and stay about equal.
+fn note(ends: &mut Ends, count_max: usize, head: Pos, bytes_min: u64) {
+    let length = bytes_min.max(head.offset / count_max as u64 + 1).next_power_of_two();
+    if head.offset / length > ends.last().map_or(0, |&(offset, _)| offset / length) {
+        ends.push((head.offset, head.digest));
+        ends.dedup_by_key(|&mut (offset, _)| offset / length);
+        ends.retain(|&(offset, _)| offset >= length);
+    }
 }
 
 impl Stretches {
-    /// A stretch has at least `bytes_min`. They are joined as the output grows, and stay about equal.
     pub fn note(&mut self, output: CommandOutput, head: Pos, bytes_min: u64) {
-        let ends = &mut self.ends[output as usize];
-        let length = bytes_min.max(head.offset / STRETCHES_MAX as u64 + 1).next_power_of_two();
-        if head.offset / length > ends.last().map_or(0, |&(offset, _)| offset / length) {
-            ends.push((head.offset, head.digest));
-            ends.dedup_by_key(|&mut (offset, _)| offset / length);
-            ends.retain(|&(offset, _)| offset >= length);
-        }
+        note(&mut self.ends[output as usize], STRETCHES_MAX, head, bytes_min);
+    }
+
+    pub fn note_pipe(&mut self, pipe: usize, count: usize, head: Pos, bytes_min: u64) {
+        self.pipes.resize(count, Ends::new());
+        note(&mut self.pipes[pipe], STRETCHES_MAX.min(PIPE_STRETCHES_MAX / count), head, bytes_min);
     }
 
     pub fn to_state(&self) -> Bytes {
-        match self.ends.iter().all(Vec::is_empty) {
-            true => Bytes::new(),
-            false => postcard::to_extend(self, Vec::new()).expect("it always encodes").into(),
-        }
+        let state = match [&self.ends[..], &self.pipes].map(|all| all.iter().all(Vec::is_empty)) {
+            [true, true] => Ok(Vec::new()),
+            [false, true] => postcard::to_extend(&self.ends, Vec::new()),
+            [_, false] => postcard::to_extend(&(&self.ends, &self.pipes), Vec::new()),
+        };
+        state.expect("it always encodes").into()
     }
+
+    fn from_state(state: &[u8]) -> Self {
+        let (ends, rest) = postcard::take_from_bytes(state).unwrap_or_default();
+        Self { ends, pipes: postcard::from_bytes(rest).unwrap_or_default() }
+    }
+}
+
+/// Those of a command that its runner gives.
+fn stream_ports(node: &Node) -> impl Iterator<Item = usize> + use<> {
+    (0..STREAMS.len()).chain(CommandOutput::Status as usize + 1..node.port_of(CommandOutput::Failures))
 }
 
 impl Execution {
     /// Passes a command's last checkpoint up ahead of its status and its ends. A finished hand-off or item would drop it.
     pub(in crate::execution) fn record_finished_attempt(&mut self, id: NodeId) {
         let node = &self.nodes[id];
-        let may_be_remade = |output| self.streams.whole(node.outs[output as usize]).is_none();
+        let may_be_remade = |port: usize| self.streams.whole(node.outs[port]).is_none();
         let is_repeatable = matches!(node.step().node.op, Op::Command(_)) && !node.step().nondeterministic;
-        if is_repeatable && (node.plan.keeps_attempts || STREAMS.into_iter().any(may_be_remade)) {
+        if is_repeatable && (node.plan.keeps_attempts || stream_ports(&node.step().node).any(may_be_remade)) {
             self.flush_at_once(id);
         }
     }
@@ -69,9 +93,10 @@ impl Execution {
         let node = &self.nodes[id];
         let finished = (!node.step().nondeterministic).then(|| self.checkpoints.committed(&self.node_path(id)));
         let Some(finished) = finished.flatten() else { return Vec::new() };
-        let stretches: Stretches = postcard::from_bytes(&finished.state).unwrap_or_default();
+        let Stretches { ends, pipes } = Stretches::from_state(&finished.state);
         let ends =
-            stretches.ends.into_iter().enumerate().map(|(port, ends)| (node.outs[port], ends, finished.outs[port]));
+            stream_ports(&node.step().node).zip(ends.into_iter().chain(pipes).chain(std::iter::repeat(Ends::new())));
+        let ends = ends.map(|(port, ends)| (node.outs[port], ends, finished.outs[port]));
         ends.filter(|(.., last)| last.end == End::Full).collect()
     }
 
@@ -115,5 +140,17 @@ mod tests {
             assert!(ends.len() < STRETCHES_MAX, "{} at {offset}", ends.len());
             assert!(starts.zip(ends.iter().chain([&offset])).all(|(start, end)| end - start <= longest), "at {offset}");
         }
+    }
+
+    #[test]
+    fn those_of_the_most_pipes_fit_in_a_checkpoint() {
+        let (mut stretches, count) = (Stretches::default(), offshoot_graph::PIPES_MAX);
+        for head in (1..4096).map(|piece| Pos::at(piece << 40, u64::MAX)) {
+            STREAMS.into_iter().for_each(|output| stretches.note(output, head, 1));
+            (0..count).for_each(|pipe| stretches.note_pipe(pipe, count, head, 1));
+        }
+        let state = stretches.to_state();
+        assert!(state.len() <= crate::checkpoints::STATE_BYTES_MAX);
+        assert_eq!(Stretches::from_state(&state).pipes, stretches.pipes);
     }
 }

@@ -6,7 +6,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use std::io::{self, IoSlice};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
@@ -53,6 +53,11 @@ impl PipeEnd {
     /// The same for both ends of a pipe, in every process.
     pub fn identity(&self) -> u64 {
         rustix::fs::fstat(&self.0).map_or(0, |status| status.st_ino)
+    }
+
+    /// That of the named pipe at this path, if there is one.
+    pub fn identity_at(path: &Path) -> Option<u64> {
+        path.symlink_metadata().ok().filter(|it| it.file_type().is_fifo()).map(|it| it.ino())
     }
 
     /// Of a reading end.

@@ -25,6 +25,10 @@ pub struct PipeReader(pub(super) File);
 pub enum NamedPipe {}
 
 impl PipeEnd {
+    pub fn identity_at(_path: &Path) -> Option<u64> {
+        None
+    }
+
     pub fn try_clone(&self) -> io::Result<Self> {
         Ok(Self { file: self.file.try_clone()? })
     }
