@@ -13,7 +13,7 @@ use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_core::{Outcome, Status};
 use offshoot_run::approvals::Approvals;
-use offshoot_run::group::Member;
+use offshoot_run::group::{Member, Note};
 use offshoot_run::term::Term;
 use serde_json::Value;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ const BATCH_RUNS_MAX: usize = 32;
 const NAMED_RUNS_MAX: u32 = 10;
 
 /// A run's rows, in `runs`, `submissions` and `belongings`.
-struct Moving {
+pub(super) struct Moving {
     row: Row,
     records: [Vec<Record>; 3],
 }
@@ -70,7 +70,7 @@ pub async fn move_queue(queue: &Arc<Queue>, old: Database) -> Result {
     Ok(())
 }
 
-fn check_all_ended(db: &dyn Db, after: i64) -> Result {
+pub(super) fn check_all_ended(db: &dyn Db, after: i64) -> Result {
     let sql = "SELECT * FROM runs WHERE finished_at IS NULL AND number > ?1 ORDER BY number LIMIT ?2";
     let open = rows::all(db, sql, values![after, NAMED_RUNS_MAX])?;
     if open.is_empty() {
@@ -86,16 +86,23 @@ fn check_all_ended(db: &dyn Db, after: i64) -> Result {
 
 /// A state that stays in the folder could still be resumed by hand, and its group's note there hears of no later run.
 async fn close_groups(queue: &Arc<Queue>, old: &Database) -> Result {
-    let sql = "SELECT * FROM runs WHERE group_name IS NOT NULL AND superseded_by IS NULL";
-    let (latest, queue) = (old.read(|db| rows::all(db, sql, &[])).await?, queue.clone());
+    let (latest, queue) = (old.read(latest_of_groups).await?, queue.clone());
     let close = move |row: &Row| {
         let note = groups::local_note(&queue.options, &row.run.team, row.run.group.as_deref().unwrap_or_default());
-        note.add(&Member { number: row.group_number + 1, id: "at-the-replicas".into() })
+        close_group(&note, row)
     };
     blocking(move || latest.iter().try_for_each(close).map_err(Error::cannot_write("close the groups"))).await
 }
 
-fn read(db: &dyn Db, after: i64) -> Result<Vec<Moving>> {
+pub(super) fn latest_of_groups(db: &dyn Db) -> Result<Vec<Row>> {
+    rows::all(db, "SELECT * FROM runs WHERE group_name IS NOT NULL AND superseded_by IS NULL", &[])
+}
+
+pub(super) fn close_group(note: &Note, latest: &Row) -> std::io::Result<()> {
+    note.add(&Member { number: latest.group_number + 1, id: "at-the-replicas".into() })
+}
+
+pub(super) fn read(db: &dyn Db, after: i64) -> Result<Vec<Moving>> {
     let rows =
         rows::all(db, "SELECT * FROM runs WHERE number > ?1 ORDER BY number LIMIT ?2", values![after, BATCH_RUNS_MAX])?;
     let with_records = |row: Row| {
@@ -165,7 +172,7 @@ fn copy_history(queue: &Queue, row: &Row, term: &Term) -> Result {
     folder.note_term(&term.name)
 }
 
-fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Result {
+pub(super) fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Result {
     // It may have been resumed since an earlier try.
     db.execute("DELETE FROM runs WHERE id = ?1", values![row.run.id])?;
     // Two services that become replicas may each have been given the key.
@@ -182,7 +189,7 @@ fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Result {
 }
 
 /// The new database gives its own numbers.
-fn insert(db: &dyn Db, table: &str, record: &Record) -> Result {
+pub(super) fn insert(db: &dyn Db, table: &str, record: &Record) -> Result {
     let cells = record.columns.iter().map(String::as_str).zip(record.values.iter().cloned());
     let (columns, values): (Vec<_>, Vec<_>) = cells.filter(|(column, _)| *column != "number").unzip();
     let places = Vec::from_iter((1..=values.len()).map(|place| format!("?{place}")));

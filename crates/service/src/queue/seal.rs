@@ -25,7 +25,7 @@ const NEW: &str = "new";
 const RUNS_FOLDER: &str = "seals";
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Noted {
+pub(super) struct Noted {
     name: String,
     /// The file still has this name if the service died before it could change that.
     last_name: String,
@@ -35,7 +35,7 @@ struct Noted {
 }
 
 pub struct Seal {
-    folder: PathBuf,
+    data: PathBuf,
     noted: tokio::sync::Mutex<Noted>,
     /// How many renewals have been asked for, and how many of those have been covered.
     asked: AtomicU64,
@@ -43,34 +43,11 @@ pub struct Seal {
 }
 
 impl Seal {
-    /// If the queue is a copy, its open runs are [marked](rows::mark_restored), and it counts as an original from then on.
     pub async fn open(data: &Path, database: &Database) -> Result<Self> {
-        let (data, folder) = (data.to_owned(), data.join(FOLDER));
-        let place = folder.clone();
-        let check = move |db: &dyn Db| {
-            let noted = setting(db, SETTING)?.as_deref().map(from_json::<Noted>).transpose()?;
-            let is_a_copy = match noted {
-                Some(noted) if noted.find(&place).is_some() => return Ok(noted),
-                Some(_) => true,
-                None => was_copied_unsealed(db, &data)?,
-            };
-            if is_a_copy {
-                log!(
-                    "the queue in `{}` is a copy or a restored backup, so its open runs go no further",
-                    data.display()
-                );
-                rows::mark_restored(db)?;
-            }
-            let identity = make(&place).map_err(Error::cannot_write("seal the queue"))?;
-            let noted = Noted { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };
-            noted.save(db).map(|()| noted)
-        };
-        let noted: Noted = database.write(check).await?;
-        // Or else the database that one of them belongs to would pass for the original.
-        let others = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-        let mut others = others.filter(|file| !file.ends_with(&noted.name) && !file.ends_with(&noted.last_name));
-        others.try_for_each(fs::remove_file).map_err(Error::cannot("seal the queue"))?;
-        let seal = Self { folder, noted: noted.into(), asked: 0.into(), covered: 0.into() };
+        let place = data.to_owned();
+        let noted = database.write(move |db| Noted::examine(db, &place)).await?;
+        noted.remove_others(data)?;
+        let seal = Self { data: data.into(), noted: noted.into(), asked: 0.into(), covered: 0.into() };
         _ = seal.renew(database).await.inspect_err(super::log_failure);
         Ok(seal)
     }
@@ -80,15 +57,11 @@ impl Seal {
         let turn = self.asked.fetch_add(1, SeqCst);
         let mut noted = self.noted.lock().await;
         let asked = self.asked.load(SeqCst);
-        // If it has gone, the next start finds a copy in any case.
-        let Some(last_name) = noted.find(&self.folder).filter(|_| self.covered.load(SeqCst) <= turn) else {
-            return Ok(());
-        };
-        *noted = Noted { name: random_hex(ID_BYTES)?, last_name, identity: noted.identity.clone(), named_ns: None };
-        let (saved, Noted { name, last_name, .. }, folder) = (noted.clone(), noted.clone(), self.folder.clone());
+        let Some(next) = noted.next(&self.data)?.filter(|_| self.covered.load(SeqCst) <= turn) else { return Ok(()) };
+        *noted = next;
+        let (saved, mut renamed, data) = (noted.clone(), noted.clone(), self.data.clone());
         database.write(move |db| saved.save(db)).await?;
-        let rename = move || rename(&folder, &last_name, &name).map_err(Error::cannot_write("seal the queue"));
-        noted.named_ns = blocking(rename).await?;
+        *noted = blocking(move || renamed.rename(&data).map(|()| renamed)).await?;
         if noted.named_ns.is_some() {
             let saved = noted.clone();
             database.write(move |db| saved.save(db)).await?;
@@ -99,6 +72,41 @@ impl Seal {
 }
 
 impl Noted {
+    /// If the queue is a copy, its open runs are [marked](rows::mark_restored), and it counts as an original from then on.
+    pub fn examine(db: &dyn Db, data: &Path) -> Result<Self> {
+        let noted = setting(db, SETTING)?.as_deref().map(from_json::<Self>).transpose()?;
+        let is_a_copy = match noted {
+            Some(noted) if noted.find(&data.join(FOLDER)).is_some() => return Ok(noted),
+            Some(_) => true,
+            None => was_copied_unsealed(db, data)?,
+        };
+        if is_a_copy {
+            log!("the queue in `{}` is a copy or a restored backup, so its open runs go no further", data.display());
+            rows::mark_restored(db)?;
+        }
+        let identity = make(&data.join(FOLDER)).map_err(Error::cannot_write("seal the queue"))?;
+        let noted = Self { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };
+        noted.save(db).map(|()| noted)
+    }
+
+    /// Or else the database that one of them belongs to would pass for the original.
+    pub fn remove_others(&self, data: &Path) -> Result {
+        let files = data.join(FOLDER).read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut others = files.filter(|file| !file.ends_with(&self.name) && !file.ends_with(&self.last_name));
+        others.try_for_each(fs::remove_file).map_err(Error::cannot("seal the queue"))
+    }
+
+    /// It is to be saved, and then [renamed](Self::rename). If the seal has gone, the next start finds a copy in any case.
+    pub fn next(&self, data: &Path) -> Result<Option<Self>> {
+        let (name, identity) = (random_hex(ID_BYTES)?, self.identity.clone());
+        Ok(self.find(&data.join(FOLDER)).map(|last_name| Self { name, last_name, identity, named_ns: None }))
+    }
+
+    pub fn rename(&mut self, data: &Path) -> Result {
+        let renamed = rename(&data.join(FOLDER), &self.last_name, &self.name);
+        renamed.map(|ns| self.named_ns = ns).map_err(Error::cannot_write("seal the queue"))
+    }
+
     /// The name that the seal has now.
     fn find(&self, folder: &Path) -> Option<String> {
         let is_seal = |name: &&String| {
@@ -109,7 +117,7 @@ impl Noted {
         [&self.name, &self.last_name].into_iter().find(is_seal).cloned()
     }
 
-    fn save(&self, db: &dyn Db) -> Result {
+    pub fn save(&self, db: &dyn Db) -> Result {
         set(db, SETTING, &serde_json::json!(self).to_string())
     }
 }

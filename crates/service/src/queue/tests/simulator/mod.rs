@@ -4,6 +4,8 @@
 //! `CUSTODY_SEEDS=FIRST..END` chooses other seeds.
 
 mod leases;
+#[cfg(unix)]
+mod lone;
 mod promises;
 mod replica;
 mod root;
@@ -137,11 +139,15 @@ fn a_lost_machine_costs_one_lease_and_few_requests() {
     try_seeds("0..200", Duration::ZERO, lose_a_machine);
 }
 
-fn try_seeds(seeds: &str, calm_at: Duration, play: fn(&Rc<World>)) {
-    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or(seeds.into());
+fn seeds(default: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or(default.into());
     let (first, end) = seeds.split_once("..").unwrap();
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn try_seeds(default: &str, calm_at: Duration, play: fn(&Rc<World>)) {
     let (sqlite, mut failed) = (Rc::new(Sqlite::in_memory()), Vec::new());
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in seeds(default) {
         let world = World::new(sqlite.clone(), seed, calm_at);
         if catch_unwind(AssertUnwindSafe(|| play(&world))).is_err() {
             println!("That was seed {seed}:\n{}", world.story.borrow());
