@@ -113,8 +113,8 @@ impl Runner {
     }
 
     /// Without this, no command can be given a snapshot.
-    pub fn take_snapshots(&self, exchange: Arc<offshoot_blobs::Exchange>) {
-        self.runtime.spawn(self.resources.snapshots.connect(exchange));
+    pub fn take_snapshots(&self, exchange: Arc<offshoot_blobs::Exchange>, is_crowded: bool) {
+        self.runtime.spawn(self.resources.snapshots.connect(exchange, is_crowded));
     }
 
     /// Without this, commands get this process's own.
@@ -137,6 +137,7 @@ impl Runner {
             Guard::start(&self.runtime, &self.lease_runtime, &self.guard_command, self.lease.0.subscribe())
         });
         state.guard = Some(guard.clone());
+        self.resources.snapshots.note_command();
         let shared = spec.shared_tree;
         let (attempt, controls, mut inbox) = Attempt::new(id, spec, guard, self.resources.clone(), self.events.clone());
         if let Some(tree) = shared.filter(|tree| tree.is_new) {

@@ -83,7 +83,7 @@ pub fn connect(
         runtime: runtime.clone(),
         buffers,
     });
-    runner.take_snapshots(exchange);
+    runner.take_snapshots(exchange, crate::intermittent::is_crowded());
 }
 
 /// Runs share what hosts keep only within a team and a cache's scope. A pull request uses the trees of the scope that

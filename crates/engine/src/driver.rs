@@ -31,6 +31,8 @@ use tokio::sync::oneshot;
 const EAGER_WORKERS_MIN: usize = 8;
 /// A sleep doesn't count suspend, but the core's clock does, so it is read at least this often.
 const SLEEP_MAX: Duration = Duration::from_secs(1);
+/// Those processes are roots, whose core has no lease to keep to.
+const CROWDED_SLEEP_MAX: Duration = Duration::from_secs(10);
 /// Chunks that wait for the host's store may take one part in this many of the memory.
 const UNKEPT_SHARE: u64 = 16;
 
@@ -133,7 +135,8 @@ impl Driver {
                 if is_due || !self.0.mailbox.lock().leave_if_empty() {
                     break;
                 }
-                let sleep = (due - now).min(SLEEP_MAX);
+                let sleep =
+                    (due - now).min(if crate::intermittent::is_crowded() { CROWDED_SLEEP_MAX } else { SLEEP_MAX });
                 state.alarm_at = now + sleep;
                 self.0.alarm.wait_for(&mut state, sleep);
                 state.alarm_at = Time::ZERO;

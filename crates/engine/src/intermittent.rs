@@ -24,8 +24,12 @@ pub fn keep_to_few_threads() {
     offshoot_s3::keep_to_one_thread();
 }
 
+pub(crate) fn is_crowded() -> bool {
+    IS_CROWDED.load(Relaxed)
+}
+
 pub(crate) fn idle_time_max() -> Duration {
-    if IS_CROWDED.load(Relaxed) { CROWDED_IDLE_TIME_MAX } else { Duration::from_hours(24 * 365) }
+    if is_crowded() { CROWDED_IDLE_TIME_MAX } else { Duration::from_hours(24 * 365) }
 }
 
 struct Job {

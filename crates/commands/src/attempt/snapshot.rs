@@ -10,20 +10,23 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::{RwLock, Semaphore, watch};
 
 const GIVE_WAY_EVERY: Duration = Duration::from_millis(500);
+/// Until its first command, for a process of which a machine has thousands.
+const CROWDED_GIVE_WAY_EVERY: Duration = Duration::from_secs(5);
 
 /// What an engine's commands share.
 pub struct Snapshots {
     exchange: Mutex<Option<Arc<Exchange>>>,
     /// One checkout at a time has threads and buffers for fetching.
     turn: Semaphore,
+    has_had_command: watch::Sender<bool>,
 }
 
 impl Default for Snapshots {
     fn default() -> Self {
-        Self { exchange: Mutex::default(), turn: Semaphore::new(1) }
+        Self { exchange: Mutex::default(), turn: Semaphore::new(1), has_had_command: Default::default() }
     }
 }
 
@@ -32,11 +35,22 @@ impl Snapshots {
         lock(&self.exchange).clone()
     }
 
+    pub fn note_command(&self) {
+        self.has_had_command.send_if_modified(|has_had| !std::mem::replace(has_had, true));
+    }
+
     /// The task keeps the store out of the way of running work, for as long as this is the exchange.
-    pub fn connect(&self, exchange: Arc<Exchange>) -> impl Future<Output = ()> + use<> {
+    pub fn connect(&self, exchange: Arc<Exchange>, is_crowded: bool) -> impl Future<Output = ()> + use<> {
         let watched = Arc::downgrade(lock(&self.exchange).insert(exchange));
+        let mut has_had_command = self.has_had_command.subscribe();
         async move {
-            while let ((), Some(exchange)) = (tokio::time::sleep(GIVE_WAY_EVERY).await, watched.upgrade()) {
+            loop {
+                if is_crowded {
+                    _ = tokio::time::timeout(CROWDED_GIVE_WAY_EVERY, has_had_command.wait_for(|has_had| *has_had))
+                        .await;
+                }
+                tokio::time::sleep(GIVE_WAY_EVERY).await;
+                let Some(exchange) = watched.upgrade() else { return };
                 on_thread(move || exchange.give_way()).await;
             }
         }

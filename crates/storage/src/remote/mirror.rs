@@ -254,7 +254,7 @@ impl Mirror {
             // The number may have been free only because its object had been removed.
             let listed = wait(list(&mirror.series))?;
             let last = listed.last().map(|it| it.number);
-            if last == Some(newest) && wait(mirror.fetch(&listed, true))? {
+            if last == Some(newest) && wait(mirror.fetch(&listed[..listed.len() - 1], true))? {
                 // A rival may have put only some of its fences, and the old root could write on in a gap before them.
                 let last_saved = mirror.state.lock().objects.last().map_or(0, |it| it.number);
                 let is_free = |number: &u64| listed.binary_search_by_key(number, |it| it.number).is_err();

@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 const RECORDS_PER_AGE: u32 = 20;
 const PERIOD_MIN: Duration = Duration::from_secs(1);
 const PERIOD_MAX: Duration = Duration::from_secs(600);
+/// Each request that the orchestrator refuses adds a few milliseconds, and each record is a write to the store.
+const GROWTH_SECONDS_MIN: f64 = 0.1;
 
 /// Kinds of entry in a summary, beside [`Numbering`]'s.
 const SECONDS_ENTRY: u8 = 3;
@@ -110,7 +112,8 @@ impl Totals {
             let driver = driver.clone();
             let read = move || driver.with_wiring(|wiring| wiring.core.engine_seconds(offshoot_os::now()));
             let Ok(Some(own)) = tokio::task::spawn_blocking(read).await else { return };
-            if own > std::mem::replace(&mut recorded, own) {
+            if own >= recorded + GROWTH_SECONDS_MIN {
+                recorded = own;
                 events.add(Line::EngineTime { engine_seconds: self.engine_seconds + own });
             }
         }
