@@ -22,7 +22,7 @@ its supervisor's facts, and the fence in `storage` is behind no trait.
 Roots, folders, the bucket and the handlers are models. Machines are killed, paused and cut off, requests are slow, repeated or late, the database is
 restored, and a user cancels, resumes, and resumes by hand. A seed took 25 to 70 ms on a crowded machine.
 
-It has no service without replicas, seals, moves, groups, approvals or hosts. So it can't show the bugs of [that rule](rule-restores.md) which need those.
+It has no hosts. The bugs of [that rule](rule-restores.md) have [a second world](#groups-seals-restores-and-moves).
 
 Each rule was taken out in turn, for 2,000 seeds:
 
@@ -51,3 +51,13 @@ It says nothing about the last three, which stay.
 
 By reasoning alone: a stalled root's write of `keeper` can still land after its heir's. A further take-over then misses that heir's failure, and gives
 the run one more root. No seed has shown it.
+
+## Groups, seals, restores and moves
+
+`simulator/lone` has a service without replicas, and about a dozen runs that deploy once. Half are in a group, and some wait for approvals.
+Users supersede, answer, cancel and resume, also by hand. An operator restores the database, the whole folder, or files over the folder, with roots
+alive or not, moves to replicas and goes back. The seals depend on what a file system keeps, so a model of them would prove nothing: the states, both seals and the
+group's note are the real ones, in real folders. The steps of roots, handlers and the move are models that call them, so a call that the product
+*leaves out* still shows only in `crates/cli/tests/service`.
+
+@LONE@

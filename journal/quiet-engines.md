@@ -40,7 +40,7 @@ then ends as it does at the end of its lease: protected commands freeze, and the
 
 With roots on hosts and the state in a bucket that is 25 ms away, the worst of four runs took 3.3 s in one trial and 1.4 s in another, both in a
 debug build on an overloaded machine. In the second, 1.3 s went to starting the new root, and 0.07 s from there to its first command. A host that is
-paused still costs 19.6 s.
+paused still cost 19.6 s, until [pulses](pulses.md).
 
 **Checks.** The simulator's `--served` catches an answer that comes at once, and one that covers only the last root. The scheduler's model catches a
 census that is opened after a restart, silence that is taken for an exit, and an exit whose guard wasn't seen.

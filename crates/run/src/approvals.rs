@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+const ANNOUNCEMENTS: &str = ".offshoot/answers";
 const ASKED: &str = ".asked";
 const ANSWERED: &str = ".answered";
 const COMMENT_BYTES_MAX: usize = 1000;
@@ -62,6 +63,25 @@ impl std::fmt::Display for Approval {
         }?;
         if comment.is_empty() { Ok(()) } else { write!(out, ": {comment}") }
     }
+}
+
+/// Call it before a run of replicas is given an answer. They look only at the runs that have such a note.
+pub fn announce(state: &str) -> io::Result<()> {
+    notes::write(&announcement(state), Vec::new()).map_err(io::Error::other)
+}
+
+/// The ids of those runs. `prefix` is the service's `--state`.
+pub fn announced(prefix: &str) -> io::Result<Vec<String>> {
+    notes::list(&format!("{prefix}/{ANNOUNCEMENTS}")).map_err(io::Error::other)
+}
+
+pub fn withdraw(state: &str) -> io::Result<()> {
+    notes::remove(&announcement(state)).map_err(io::Error::other)
+}
+
+fn announcement(state: &str) -> String {
+    let (prefix, run) = state.trim_end_matches('/').rsplit_once('/').unwrap_or_default();
+    format!("{prefix}/{ANNOUNCEMENTS}/{run}")
 }
 
 pub enum Approvals {

@@ -40,6 +40,9 @@ impl Answering {
         let Decision { name, approve, comment } = self.decision(approvals.all().map_err(&failed)?)?;
         let user = std::env::var(if cfg!(windows) { "USERNAME" } else { "USER" }).unwrap_or("somebody".into());
         let verdict = if approve { Verdict::Approved } else { Verdict::Rejected };
+        if offshoot_run::Record::read(state)?.is_some_and(|record| record.announces_take_overs) {
+            offshoot_run::approvals::announce(&state.to_string_lossy()).map_err(&failed)?;
+        }
         let approval = approvals.answer(&name, verdict, &user, &comment).map_err(&failed)?.map_err(Error::invalid)?;
         say!("{approval}");
         Ok(())

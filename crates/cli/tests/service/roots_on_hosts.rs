@@ -72,6 +72,21 @@ fn a_root_that_is_killed_on_a_host_costs_no_lease() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_silence_of_a_lost_host_counts_towards_its_engines_lease() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let (lost, mut heir) = (fleet.host("one", &[]), None);
+        crate::quiet::expect_one_lease_for(&fleet.replica, |id| {
+            offshoot_os::kill_process(lost.0.id()).unwrap();
+            fleet.kill_root("one", id);
+            heir = Some(fleet.host("two", &[]));
+        });
+    });
+}
+
+#[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn roots_keep_to_their_own_places_and_a_run_that_needs_the_services_machine_stays_there() {
     with_shared(|shared| {

@@ -1,6 +1,7 @@
 //! The durable queue. Its database is the only record of which runs exist, which have a place, and in whose care.
 
 mod admission;
+mod answer_notes;
 mod counts;
 mod database;
 mod default_tokens;

@@ -7,7 +7,7 @@ use super::database::{Db, values};
 use super::{Queue, log_failure};
 use crate::model::RunStatus;
 use crate::{Error, Result, blocking};
-use offshoot_run::approvals::{Approval, Approvals, Verdict};
+use offshoot_run::approvals::{Approval, Approvals, Verdict, announce};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,8 +36,10 @@ pub async fn keep_waking(queue: Arc<Queue>) {
 /// A service may have stopped between saving an answer and telling the queue, and one can be saved without a service.
 async fn wake_on_untold_answers(queue: &Arc<Queue>) {
     let sql = "SELECT id FROM runs WHERE status = 'waiting'";
+    let mut notes = super::answer_notes::AnswerNotes::new(queue);
     loop {
-        for id in queue.database.read(|db| db.column::<String>(sql, values![])).await.unwrap_or_default() {
+        let waiting = super::persist(|| queue.database.read(|db| db.column::<String>(sql, values![]))).await;
+        for id in notes.sift(queue, waiting).await {
             if let Ok(run) = queue.run(&id).await
                 && let Some(waits_for) = run.waits_for.filter(|_| run.status == RunStatus::Waiting)
                 && approvals(run.state)
@@ -92,8 +94,12 @@ impl Queue {
         }
         // A task of its own, since the caller may hang up.
         let task = tokio::spawn(async move {
-            let save =
-                move || Approvals::of(run.state.as_ref()).answer(&name, verdict, &by, &comment).map_err(unavailable);
+            let must_announce =
+                queue.options.shared_state().is_some_and(|prefix| run.state == format!("{prefix}/{id}"));
+            let save = move || {
+                must_announce.then(|| announce(&run.state)).transpose().map_err(unavailable)?;
+                Approvals::of(run.state.as_ref()).answer(&name, verdict, &by, &comment).map_err(unavailable)
+            };
             let approval = blocking(save).await?.map_err(Error::Conflict)?;
             super::persist(|| queue.change(&id, wake)).await;
             queue.outdate_backups().await.map(|()| approval)
