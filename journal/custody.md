@@ -60,4 +60,20 @@ alive or not, moves to replicas and goes back. The seals depend on what a file s
 group's note are the real ones, in real folders. The steps of roots, handlers and the move are models that call them, so a call that the product
 *leaves out* still shows only in `crates/cli/tests/service`.
 
-@LONE@
+Each fix was taken out in turn, for 100 seeds. With all of them in, no seed failed.
+
+| Without | Seeds that fail | As |
+|---|---:|---|
+| A root's look at its journal (`restore-in-place-drops-outputs`) | 50 | A commit goes to a journal that is gone, or fails |
+| The group in the record (`return-by-url-leaves-group`, here by hand) | 18 | A group goes backwards |
+| A root's look at the group's note (`queue-backup-revives-superseded-run`, with the next) | 17 | The same |
+| The queue's seal | 9 | A rejection is forgotten, or a deployment repeated |
+| Its renewal, or the ending of restored runs (`restored-state-forgets-rejection`) | 3 each | A rejection is forgotten |
+| The refusal to resume a moved run (`move-leaves-state-unsealed`, and the cause of `undone-move-drops-outputs`) | 16 | A deployment is repeated |
+| The state's seal, and its renewal before a claim | 35, 12 | The same, or a group goes backwards |
+| `may_have_begun` | 3 | The same |
+| A move's closing of groups | 2 | A group goes backwards |
+| The refusal to move open runs | 0 | They are barred at the replicas anyway |
+
+It can't show `unsealed-restore-repeats-once`, since only an earlier release makes a state without a seal. Groups at replicas with a restored
+PostgreSQL stay with `checks/replicas`.

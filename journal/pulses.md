@@ -49,15 +49,27 @@ The simulator of custody bounds it at 11.2 s: a lease, and a second for a replic
 
 ## Checks
 
-@MUTANTS@
+The simulator of custody has pulses on clocks that differ, some written late, and checks that no two roots' leases overlap. The root's steps
+there are a model. Each was broken in turn, for 2,000 seeds:
+
+| Broken | Seeds that fail |
+|---|---:|
+| No listing after the fence | 30 |
+| A lease that counts from the look, and not from the pulse | 2 |
+| The pulse after the look | 1 |
+| The machine is journalled while the root still waits | 1 |
+| An earlier root's machine is believed | 0. A unit test of `Suspects` has it |
+| No pulses, in the test of the bound | All 133 |
+
+The core's simulator catches a silence that is overstated by half a lease. `the_silence_of_a_lost_host_counts_towards_its_engines_lease` has real processes.
 
 ## What else was in the way
 
 | Finding | Change | By itself |
 |---|---|---|
-| Each claim counted all running runs under the lock, each submission all queued ones, and each replica looked through all for orphans four times a second | Triggers keep `run_counts`, also for replicas of 0.4.0. A team's places go in one statement | @CLAIMS@ |
-| A waiting root looked at its host's store twice a second, on another thread, and its core woke each second | Every 5 s until its first command, and every 10 s | @WAKES@ |
-| Each refused request for an engine added milliseconds to `engine_seconds`, and so an event and a put | It must have grown by 0.1 s | Counted with the last |
+| Each claim counted all running runs under the lock, each submission all queued ones, and each replica looked through all for orphans four times a second | Triggers keep `run_counts`, also for replicas of 0.4.0. A team's places go in one statement | With 10,000 running on PostgreSQL, a submission with its claim took 12.0 and 7.9 ms at the median when it counted, and 7.5 and 2.0 without, in turn at a load of 90 |
+| A waiting root looked at its host's store twice a second, on another thread, and its core woke each second | Every 5 s until its first command, and every 10 s | With the next, 28 wakes and 2.5 ms a second became 10.5 and 0.84, for 100 roots of a debug build that were 45 s old. The aim of two is missed: timers of 2 to 5 s each hop between threads |
+| Each refused request for an engine added milliseconds to `engine_seconds`, and so an event and a put | It must have grown by 0.1 s | About 6 of those wakes |
 | Each replica read every waiting run's approvals each minute | One listing of notes. All are read after a new connection to the database, and each hour | Not timed |
 | A new root fetched its own fence | It doesn't | One request |
 

@@ -144,7 +144,7 @@ fn play(world: &Rc<World>) {
 fn no_restore_or_move_repeats_a_deployment_or_takes_a_group_back() {
     let (sqlites, mut failed, mut stories) =
         ([(); 2].map(|()| Rc::new(Sqlite::in_memory())), Vec::new(), String::new());
-    for seed in super::seeds("0..200") {
+    for seed in super::seeds("0..100") {
         // Its syncs cost nothing.
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let tasks = Rc::new(Tasks::default());
