@@ -102,12 +102,11 @@ What went wrong on the way:
 
 - Commands with `duplicate`, `services`, `emit`, `shared`, `same_path` or `cache_folders` are killed as before, and so are the root's own.
   `may_lie_dormant` is the one place that decides.
-- A command is started again if what it read is made anew, or comes from an `each` that has taken a new stamp.
+- A command is started again if what it read is made anew. [Results and seams](results-that-outlive.md) came later.
 - A `repeatable` command has no stamp, so its followers thaw although it has run again. Recovery doesn't take those back either.
 - A reader that stayed alive is rolled back when its producer thaws, as for any new attempt.
 - An understudy that has an engine is promoted as before, so a job whose own machine is cut off is usually started again.
 - A pool whose items ask for different engines wakes no runner.
-- A finished job whose engine its parent has released is lost with that parent.
 - A fault between a spend and the journalling of the next token loses the attempt.
 - A piece of log that the root had saved, but not confirmed, is logged again. Events show a thaw as a new attempt.
 - Only the end of a log is kept [for a root that lacks it](bugs/thawed-log-has-gap.md). A larger gap is marked.

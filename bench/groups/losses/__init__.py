@@ -17,7 +17,9 @@ FAULTS = {
     "one-loss": ("one engine is killed at 70% of the work", 1.2),
     "churn": ("an engine is killed every 3 s", 1.5),
     "wave": ("half of the engines are killed at 70%, with --attempts 2", None),
-    "root-loss": ("the root is killed at 70%, and resumed", None),
+    "root-loss": ("the root is killed at 70%, and resumed by hand with an outside orchestrator", None),
+    "served-loss": ("a service's root is killed at 70%", None),
+    "parent-loss": ("the engine above a pool is killed at 70%", None),
 }
 """Each with its target for the time."""
 DASK_SLOWDOWN = 1.3
@@ -25,9 +27,9 @@ DASK_SLOWDOWN = 1.3
 
 def measure(trial: Trial, shape: str, fault: str) -> Samples:
     seeds = range(trial.settings.first_seed, trial.settings.first_seed + trial.scaled(SEEDS, 1))
-    cases = [("", 0)] * UNHARMED_RUNS + [(fault, seed) for seed in seeds]
+    cases = [*[None] * UNHARMED_RUNS, *seeds]
     with ThreadPoolExecutor(trial.settings.at_once) as pool:
-        outcomes = list(pool.map(lambda case: undergo(trial, shape, *case), cases))
+        outcomes = list(pool.map(lambda seed: undergo(trial, shape, fault, seed), cases))
     # Load only ever adds time.
     unharmed, harmed = min(it.seconds for it in outcomes[:UNHARMED_RUNS]), outcomes[UNHARMED_RUNS:]
     return {

@@ -1,7 +1,7 @@
 """The work that losses have cost, and the work that they had to."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from groups.losses.shapes import LAST, Command
 
@@ -20,6 +20,7 @@ class Kill:
     time: float
     engines: list[int]
     is_root: bool = False
+    orphans: list[int] = field(default_factory=list)
 
 
 def worked(commands: dict[str, Command], attempt: Attempt, until: float = math.inf) -> float:
@@ -39,7 +40,7 @@ def unavoidable_seconds(commands: dict[str, Command], attempts: list[Attempt], k
     """What ran on a victim, and what had been made on one and was still needed by an unfinished command.
 
     It is what recomputing by lineage would cost with no second copies, so a run that has copies can do better.
-    A root's death is allowed every command that was running, since its local orchestrator goes with it.
+    The death of a root or a parent is allowed every command that was running below it, which is too short to be frozen.
     """
     lost: dict[Attempt, float] = {}
     dead: set[int] = set()
@@ -49,7 +50,7 @@ def unavoidable_seconds(commands: dict[str, Command], attempts: list[Attempt], k
         for it in sorted(attempts, key=lambda it: it.ended):
             if it.succeeded and it.ended <= kill.time:
                 latest[it.name] = it
-            elif it.began <= kill.time <= it.ended and (kill.is_root or it.engine in kill.engines):
+            elif it.began <= kill.time <= it.ended and (kill.is_root or it.engine in kill.engines + kill.orphans):
                 lost[it] = worked(commands, it, kill.time)
         needed = [LAST]
         for name in needed:

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from groups.losses.answers import find_mistake, read_records
 from groups.losses.costs import Attempt, Kill, redone_seconds, unavoidable_seconds
+from groups.losses.hosting import outside_orchestrator, submit
 from groups.losses.shapes import ENGINES, LAST, STEP, Job, make_job
 from harness.failure import require
 from harness.run import Event, Run, start
@@ -34,13 +35,15 @@ class Outcome:
 
 
 class Ordeal:
-    def __init__(self, job: Job, records: Path, run: Run) -> None:
-        self.job, self.records, self.run = job, records, run
+    def __init__(self, job: Job, records: Path, run: Run, flags: list[str]) -> None:
+        self.job, self.records, self.run, self.flags = job, records, run, flags
         self.events_taken = 0
         self.attempts: list[Attempt] = []
+        self.thawed: list[Attempt] = []
         self.kills: list[Kill] = []
         self.pids: dict[int, int] = {}
         """Of the engines that are alive."""
+        self.parents: dict[int, int] = {}
 
     def follow(self) -> None:
         self.run.events("run_finished")
@@ -51,15 +54,21 @@ class Ordeal:
     def take(self, event: Event) -> None:
         match event["event"]:
             case "engine_started" if event["depth"] and all(event["engine"] not in it.engines for it in self.kills):
-                self.pids[event["engine"]] = event["pid"]
+                self.pids[event["engine"]], self.parents[event["engine"]] = event["pid"], event["parent"]
             case "engine_lost" | "engine_finished":
                 self.pids.pop(event["engine"], None)
+            case "command_started" if event.get("thawed"):
+                earlier = [it for it in self.attempts if it.name == self.name_of(event["name"])]
+                self.thawed.extend(earlier[-1:])
             case "command_started":
                 self.attempts.append(Attempt(self.name_of(event["name"]), event["engine"], event["time"]))
             case "command_finished":
                 key = (self.name_of(event["name"]), event["engine"])
                 for attempt in [it for it in self.running() if (it.name, it.engine) == key][:1]:
                     attempt.ended, attempt.succeeded = event["time"], event["outcome"] == "succeeded"
+                for attempt in [it for it in self.thawed if it.name == key[0] and not it.succeeded]:
+                    attempt.ended, attempt.succeeded = event["time"], event["outcome"] == "succeeded"
+                self.thawed = [it for it in self.thawed if it.name != key[0]]
 
     def name_of(self, path: str) -> str:
         """`branches[1]/branch/leaves[4]/sh` is `leaves.1.4`."""
@@ -91,9 +100,18 @@ class Ordeal:
                 self.kill(alive[machine : machine + 1])
             case "root-loss":
                 self.replace_root(stack)
+            case "served-loss":
+                self.kills.append(Kill(time.time(), [], is_root=True))
+                os.kill(int((self.run.events_path.parent / "root.pid").read_text()), signal.SIGKILL)
+                self.cut_attempts_short()
+            case "parent-loss":
+                self.kill(dice.sample([engine for engine in alive if engine in self.parents.values()], 1))
 
     def kill(self, engines: list[int]) -> None:
-        self.kills.append(Kill(time.time(), engines))
+        below = list(engines)
+        for above in below:
+            below += [engine for engine, parent in self.parents.items() if parent == above]
+        self.kills.append(Kill(time.time(), engines, orphans=below[len(engines) :]))
         for engine in engines:
             with suppress(ProcessLookupError):
                 os.kill(self.pids.pop(engine), signal.SIGKILL)
@@ -107,7 +125,8 @@ class Ordeal:
         self.cut_attempts_short()
         self.pids.clear()
         self.run, self.events_taken = Run(trial, stack.enter_context(temporary_folder(trial.fast)), old.state.parent), 0
-        self.run.launch(trial.pinned(trial.binary, "resume", old.state, "--events", self.run.events_path), False, False)
+        resume = trial.pinned(trial.binary, "resume", old.state, "--events", self.run.events_path, *self.flags)
+        self.run.launch(resume, False, False)
         stack.callback(self.run.kill_root)
 
     def cut_attempts_short(self) -> None:
@@ -138,9 +157,9 @@ class Ordeal:
         return redone_seconds(commands, self.attempts), unavoidable_seconds(commands, self.attempts, self.kills)
 
 
-def undergo(trial: Trial, shape: str, fault: str, seed: int) -> Outcome:
-    """The seed picks the victims and the moments, but not which engine gets which item. `fault` may be empty."""
-    job = make_job(shape)
+def undergo(trial: Trial, shape: str, fault: str, seed: int | None) -> Outcome:
+    """The seed picks the victims and the moments, but not which engine gets which item. Without one, nothing is killed."""
+    job = make_job(shape, has_parent=fault == "parent-loss")
     with ExitStack() as stack:
         folder = stack.enter_context(temporary_folder(trial.fast))
         (folder / "records").mkdir()
@@ -148,8 +167,12 @@ def undergo(trial: Trial, shape: str, fault: str, seed: int) -> Outcome:
         (folder / "job.flow").write_text(job.text.replace("STEP", str(folder / "step.sh")))
         # A subgraph that is charged twice for the wave fails its run.
         flags = ["--no-cache", *(["--attempts", "2"] if fault == "wave" else [])]
-        first = stack.enter_context(start(trial, folder / "job.flow", *flags))
-        ordeal = Ordeal(job, folder / "records", first)
+        outside = outside_orchestrator(trial, stack) if fault == "root-loss" else []
+        if fault == "served-loss":
+            first = submit(trial, stack, folder / "job.flow", *flags)
+        else:
+            first = stack.enter_context(start(trial, folder / "job.flow", *flags, *outside))
+        ordeal, fault = Ordeal(job, folder / "records", first, outside), "" if seed is None else fault
         ordeal.disturb(fault, random.Random(f"{seed} {shape} {fault}"), stack)
         seconds, has_succeeded = time.monotonic() - first.began, ordeal.run.process.returncode == 0
         costs = ordeal.costs()

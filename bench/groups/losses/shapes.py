@@ -36,6 +36,8 @@ class Command:
 class Job:
     """A program, and the commands that it must run. A command's name is its `let`, and then its items' numbers."""
 
+    has_parent: bool = False
+    """Whether an engine stands between the root and the pools."""
     text: str = ""
     commands: dict[str, Command] = field(default_factory=dict)
 
@@ -54,9 +56,10 @@ class Job:
     def end(self, lets: list[str], stream: str, inputs: Iterable[str], options: str = "") -> None:
         self.add(LAST, 2, inputs)
         pack = f"let {LAST} = {self.step(LAST, 2, options=f', files: {stream}{options}')} on engine()"
-        self.text += (
-            "treatment main(out: String) {\n    " + "\n    ".join([*lets, pack, f"{LAST} | write(out)"]) + "\n}\n"
-        )
+        body = [*lets, pack, f"{LAST} | write(out)"]
+        if self.has_parent:
+            body = ["let parent = {", *lets, pack, f"{LAST}.stdout", "} on engine()", "parent | write(out)"]
+        self.text += "treatment main(out: String) {\n    " + "\n    ".join(body) + "\n}\n"
 
 
 def pooled(items: str, body: str, size: int = ENGINES) -> str:
@@ -126,7 +129,7 @@ SHAPES: dict[str, Callable[[Job], None]] = {
 }
 
 
-def make_job(shape: str) -> Job:
-    job = Job()
+def make_job(shape: str, has_parent: bool) -> Job:
+    job = Job(has_parent and shape != "tree")
     SHAPES[shape](job)
     return job

@@ -74,6 +74,8 @@ pub struct Engine {
     root: Peer,
     now: Time,
     life: Life,
+    /// As in [`Action::Exit`].
+    rests: bool,
     grace: Grace,
     execution: Execution,
     /// Only the root has one.
@@ -129,6 +131,7 @@ impl Engine {
             root,
             now,
             life: Life::Running,
+            rests: false,
             grace: Grace::new(setup.settings.grace + LOG_DELIVERY_MAX, setup.settings.lease),
             execution: Execution::new(setup, root, plans, checkpoints, now),
             coordinator: None,
@@ -233,7 +236,8 @@ impl Engine {
             Body::FromRoot(FromRoot::Shutdown { orphaned }) => {
                 self.exit(orphaned.map(|why| (why, ToRoot::CommandsStopped)))
             }
-            Body::FromRoot(FromRoot::StopCommands) => {
+            Body::FromRoot(order @ (FromRoot::StopCommands | FromRoot::Rest)) => {
+                self.rests = matches!(order, FromRoot::Rest);
                 self.stop_commands();
                 self.shut_down(None);
             }
@@ -394,7 +398,7 @@ impl Engine {
             (execution::Event::Commit(commit), Some(coordinator)) => {
                 coordinator.on_commit(&mut self.execution, commit);
             }
-            (execution::Event::Token(token), Some(coordinator)) => coordinator.on_token(token),
+            (execution::Event::Keepsake(keepsake), Some(coordinator)) => coordinator.on_keepsake(keepsake),
             (execution::Event::Contradicted { sink }, Some(coordinator)) => {
                 coordinator.on_acknowledged_contradicted(&sink);
             }
@@ -568,7 +572,11 @@ impl Engine {
     fn exit(&mut self, orphaned: Option<(String, ToRoot)>) {
         self.execution.placement_mut().give_up_lease();
         let (orphaned, word) = orphaned.unzip();
-        self.act(Action::Exit { orphaned, last_word: word.map(|word| (self.root, Message(Body::ToRoot(word)))) });
+        self.act(Action::Exit {
+            orphaned,
+            rests: self.rests,
+            last_word: word.map(|word| (self.root, Message(Body::ToRoot(word)))),
+        });
         self.life = Life::Over;
     }
 }

@@ -13,6 +13,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         again: Vec::new(),
         is_state_a_copy: false,
         machine_life: None,
+        has_outside_orchestrator: false,
         step_seed: [0; 32],
         fence: None,
         request: None,

@@ -129,9 +129,13 @@ impl Child<'_> {
             let core = if tapes.is_some() { core.with_recorder() } else { core };
             let (ending, Wiring { core, network, runner, mut tapes, .. }) =
                 self.run(engine, &driver, grace, Wiring { core, network, runner, tapes, root: None });
-            let Ending::Exit { orphaned, last_word } = ending else { unreachable!("only the root finishes a run") };
+            let Ending::Exit { orphaned, rests, last_word } = ending else {
+                unreachable!("only the root finishes a run")
+            };
 
-            tapes.take_if(|tapes| orphaned.is_none() || !tapes.has_tokens() || *self.stop_signals.borrow() > 0);
+            tapes.take_if(|tapes| {
+                (orphaned.is_none() && !rests) || !tapes.has_tokens() || *self.stop_signals.borrow() > 0
+            });
             let is_root_gone = orphaned.is_some() && Ticket::orphan_mark(&self.ticket.scratch, engine).exists();
             let flush_wait = if is_root_gone { Duration::ZERO } else { FLUSH_WAIT_MAX };
             let stop = async {
@@ -166,7 +170,7 @@ impl Child<'_> {
     fn start_runner(&self, bootstrap: &Bootstrap, driver: &Driver) -> io::Result<(Runner, Option<Tapes>)> {
         let (Bootstrap { membership, commands, slots, locale, .. }, scratch) = (bootstrap, &self.ticket.scratch);
         let (settings, mailbox, driver) = (&membership.settings, self.mailbox.clone(), driver.clone());
-        let is_recorded = self.ticket.badge.is_some() && offshoot_os::supervise::may_freeze_commands();
+        let is_recorded = self.ticket.badge.is_some() && cfg!(target_os = "linux");
         let new_tapes =
             || Tapes::new(&self.runtime, self.ticket.engine, settings, scratch.join("tapes"), mailbox.clone());
         let tapes = is_recorded.then(new_tapes);

@@ -50,7 +50,7 @@ pub struct Wiring {
 #[allow(clippy::large_enum_variant, reason = "an engine has only one")]
 pub enum Ending {
     Finish(Outcome),
-    Exit { orphaned: Option<String>, last_word: Option<(Peer, Message)> },
+    Exit { orphaned: Option<String>, rests: bool, last_word: Option<(Peer, Message)> },
 }
 
 /// Takes inputs from any thread. It exists before the core does, because the core needs the network's address.
@@ -216,7 +216,7 @@ impl Driver {
     /// Stops the core where it stands.
     pub fn abandon(&self, orphaned: Option<String>) {
         self.0.renewer.stop();
-        self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned, last_word: None });
+        self.0.state.wait().lock().ending.get_or_insert(Ending::Exit { orphaned, rests: false, last_word: None });
         self.0.alarm.notify_one();
     }
 
@@ -391,7 +391,7 @@ impl Driver {
                 }
             }
             Action::Finish(outcome) => return Some(Ending::Finish(outcome)),
-            Action::Exit { orphaned, last_word } => return Some(Ending::Exit { orphaned, last_word }),
+            Action::Exit { orphaned, rests, last_word } => return Some(Ending::Exit { orphaned, rests, last_word }),
             Action::Order(order) => wiring.root().order(order),
             Action::FindImage { name, pinned } => wiring.root().find_image(self.clone(), name, pinned),
             Action::Journal(order) => wiring.root().journal(order),

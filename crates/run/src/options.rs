@@ -177,6 +177,7 @@ impl Options {
             grace,
             again,
             is_state_a_copy: false,
+            has_outside_orchestrator: false,
             step_seed: [0; 32],
             fence: None,
             request: None,

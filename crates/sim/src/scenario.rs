@@ -207,6 +207,7 @@ impl Scenario {
         let settings = Settings {
             again: Vec::new(),
             is_state_a_copy: false,
+            has_outside_orchestrator: !seed.is_multiple_of(16),
             step_seed: [0; 32],
             fence: None,
             request: None,
@@ -286,9 +287,11 @@ fn draw_tape_limits(dice: &mut Dice, lease: Duration) -> TapeLimits {
         log_bytes_max: 1024,
         bytes_max: size(),
         bytes_a_second: dice.one_of([0, 100, 5_000_000]),
-        offer_after: dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4]),
-        result_time: dice.one_of([lease / 100, lease * 2, lease * 2]),
+        offer_after: Some(dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4])),
+        log_time: dice.one_of([lease / 100, lease * 2, lease * 2]),
         dormancy: dice.one_of([lease / 2, lease * 3, DORMANCY_MAX, DORMANCY_MAX]),
+        result_work_min: dice.one_of([Duration::ZERO, Duration::ZERO, Duration::ZERO, lease / 40]),
+        results_max: dice.one_of([1, 3, 256, 256]),
     }
 }
 

@@ -16,12 +16,14 @@ use std::time::Duration;
 const TELLINGS: u64 = 12;
 
 const PLAIN_TAPES: TapeLimits = TapeLimits {
-    offer_after: Duration::from_secs(2),
+    offer_after: Some(Duration::from_secs(2)),
+    result_work_min: Duration::from_millis(250),
+    results_max: 256,
     allowance_bytes: 4096,
     bytes_a_second: 0,
     bytes_max: 1 << 20,
     log_bytes_max: 1024,
-    result_time: Duration::from_secs(20),
+    log_time: Duration::from_secs(20),
     dormancy: DORMANCY_MAX,
 };
 
@@ -152,6 +154,7 @@ impl Story {
 fn make_plain(settings: &mut Settings, timing: &mut Timing) {
     (settings.single, settings.direct, settings.lease) = (false, true, Duration::from_secs(10));
     settings.machine_life = None;
+    settings.has_outside_orchestrator = true;
     settings.policy = Policy { ask_ahead: false, extra: 0.0, spares: 0, ..Policy::default() };
     settings.limits = Limits {
         buffer_bytes: 16 << 10,

@@ -4,15 +4,29 @@
 //! then they still ask before they start its command again.
 
 use super::{Coordinator, Directive, Stage};
-use crate::checkpoints::{Path, Token, without_keys};
+use crate::checkpoints::{Keepsake, Path, Seams, Token, without_keys};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
-use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Peer, Time, TokenId};
+use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Kept, Peer, Time, TokenId};
 use offshoot_fleet::{DormancyOrder, Order, RunnerId, Want};
 use std::collections::BTreeMap;
 
-/// A token, and the engines that know of it.
-type Known = (Token, Vec<EngineId>);
+/// This many new tokens are worth a commit before the next beat, which comes after a wait for more.
+const TOKENS_A_COMMIT_MIN: usize = 4;
+const COMMIT_PATIENCE: Time = Time::from_millis(200);
+/// What a token takes on the root, in all. They get this share of the memory for work.
+const TOKEN_BYTES: u64 = 512;
+const MEMORY_SHARE: u64 = 4;
+
+/// Enough for the engines of two stages.
+const RESTING_A_MEMBER_MAX: usize = 2;
+
+struct Known {
+    token: Token,
+    kept: Kept,
+    /// The engines that know of it.
+    knowers: Vec<EngineId>,
+}
 
 /// A process that has tokens.
 struct Runner {
@@ -24,11 +38,37 @@ struct Runner {
     /// When it was last seen on the roster.
     seen_at: Time,
     tokens: BTreeMap<u64, Known>,
+    /// Whether any has been of a command that ran for long enough to be frozen.
+    has_had_process: bool,
+    /// The highest of its tokens when it was last woken.
+    woken_with: u64,
+    /// Whether that engine has finished, and was told to lie dormant.
+    is_resting: bool,
+}
+
+impl Runner {
+    /// Whether it was woken for something that it has yet to give.
+    fn owes_a_thaw(&self) -> bool {
+        self.tokens.keys().next().is_some_and(|&first| first <= self.woken_with)
+    }
+
+    fn has_bulky_result(&self) -> bool {
+        self.tokens.values().any(|it| matches!(it.kept, Kept::Result { is_bulky: true, .. }))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Dormancy {
     runners: BTreeMap<RunnerId, Runner>,
+    token_count: usize,
+    seams: Seams,
+    /// The most engines that there have been when one finished.
+    members_max: usize,
+    /// Until then, places are taken to be scarce.
+    no_rests_until: Time,
+    /// The tokens since the last commit, and when to commit them if that is before the beat.
+    new_tokens: usize,
+    commit_due: Option<Time>,
     /// Until they are released. Any other engine's runner has the engine's own id.
     woken: BTreeMap<EngineId, RunnerId>,
     /// Those that the journal has yet to be told of.
@@ -52,25 +92,68 @@ impl Dormancy {
         self.runners.values().any(|runner| runner.called_off.contains(&engine))
     }
 
+    pub fn is_resting(&self, engine: EngineId) -> bool {
+        self.runners.get(&self.runner_of(engine)).is_some_and(|runner| runner.is_resting)
+    }
+
+    /// Whether it should still be there. If it isn't, its place has been taken.
+    pub fn is_resting_at(&self, engine: EngineId, now: Time) -> bool {
+        self.runners.get(&self.runner_of(engine)).is_some_and(|it| it.is_resting && now < it.seen_at + DORMANCY_MAX)
+    }
+
     fn runner_of(&self, engine: EngineId) -> RunnerId {
         self.woken.get(&engine).copied().unwrap_or(engine)
     }
 
-    pub fn tokens(&self) -> impl Iterator<Item = Token> {
-        self.runners.values().flat_map(|runner| runner.tokens.values()).map(|(token, _)| token.clone())
+    fn tokens(&self) -> impl Iterator<Item = &Token> {
+        self.runners.values().flat_map(|runner| runner.tokens.values()).map(|known| &known.token)
     }
 
-    pub fn add(&mut self, now: Time, token: Token, knowers: Vec<EngineId>) {
-        self.runner(now, token.id.runner).tokens.insert(token.id.number, (token, knowers));
+    /// For a journal that is rewritten.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let seams = (!self.seams.is_empty()).then(|| Entry::Seams(self.seams.under(&[])));
+        self.tokens().cloned().map(Entry::Token).chain(seams)
+    }
+
+    pub fn replay_token(&mut self, now: Time, token: Token, root: EngineId) {
+        self.add(now, Known { token, kept: Kept::Process, knowers: vec![root] });
+    }
+
+    pub fn replay_seams(&mut self, seams: Vec<crate::checkpoints::Seam>) {
+        self.seams.extend(seams);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.commit_due
+    }
+
+    fn add(&mut self, now: Time, known: Known) {
+        let runner = self.runner(now, known.token.id.runner);
+        runner.has_had_process |= known.kept == Kept::Process;
+        let is_new = runner.tokens.insert(known.token.id.number, known).is_none();
+        self.token_count += usize::from(is_new);
     }
 
     fn runner(&mut self, now: Time, id: RunnerId) -> &mut Runner {
-        let (is_called, called_off, tokens) = Default::default();
-        self.runners.entry(id).or_insert(Runner { engine: id, is_called, called_off, seen_at: now, tokens })
+        let (is_called, called_off, tokens, has_had_process, woken_with, is_resting) = Default::default();
+        self.runners.entry(id).or_insert(Runner {
+            engine: id,
+            is_called,
+            called_off,
+            seen_at: now,
+            tokens,
+            has_had_process,
+            woken_with,
+            is_resting,
+        })
     }
 
-    pub fn remove(&mut self, token: TokenId) -> Option<Known> {
-        self.runners.get_mut(&token.runner)?.tokens.remove(&token.number)
+    pub fn replay_spending(&mut self, token: TokenId) {
+        self.remove(token);
+    }
+
+    fn remove(&mut self, token: TokenId) -> Option<Known> {
+        self.runners.get_mut(&token.runner)?.tokens.remove(&token.number).inspect(|_| self.token_count -= 1)
     }
 
     fn has_tokens(&self, runner: RunnerId) -> bool {
@@ -83,16 +166,18 @@ impl Dormancy {
 
     pub fn saved_tokens_on(&self, engine: EngineId) -> usize {
         let tokens = self.runners.get(&self.runner_of(engine)).into_iter().flat_map(|runner| runner.tokens.values());
-        tokens.filter(|(token, _)| !self.unsynced.contains_key(&token.id)).count()
+        tokens.filter(|it| it.kept == Kept::Process && !self.unsynced.contains_key(&it.token.id)).count()
     }
 
     pub fn has_token_at(&self, path: &Path) -> bool {
         let place = without_keys(path);
-        self.runners.values().flat_map(|runner| runner.tokens.values()).any(|(token, _)| token.place == place)
+        self.tokens().any(|token| token.place == place)
     }
 
     fn retire_runner(&mut self, runner: RunnerId) {
-        self.retired.extend(self.runners.remove(&runner).into_iter().flat_map(|runner| runner.tokens.into_values()));
+        let tokens = self.runners.remove(&runner).map(|runner| runner.tokens).unwrap_or_default();
+        self.token_count -= tokens.len();
+        self.retired.extend(tokens.into_values());
     }
 
     /// The engine's process has ended, or is to.
@@ -109,7 +194,10 @@ impl Coordinator {
     /// The journal has been read. A copy of it can't tell what has started since it was made.
     pub(super) fn inherit_tokens(&mut self) {
         self.dormancy.runners.retain(|_, runner| !runner.tokens.is_empty());
-        self.direct(Directive::InheritTokens(self.dormancy.tokens().collect()));
+        let tokens = self.dormancy.tokens().map(|token| Keepsake::Token(token.clone().into(), Kept::Process));
+        self.direct(Directive::InheritTokens(
+            tokens.chain([Keepsake::Seams(self.dormancy.seams.under(&[]))]).collect(),
+        ));
         if self.settings.is_state_a_copy {
             self.spend_all_tokens();
         }
@@ -119,20 +207,47 @@ impl Coordinator {
         matches!(self.stage, Stage::Main { .. }) && !self.is_winding_up()
     }
 
-    pub fn on_token(&mut self, token: Token) {
+    pub fn on_keepsake(&mut self, keepsake: Keepsake) {
+        match keepsake {
+            Keepsake::Token(token, kept) => self.on_token(*token, kept),
+            Keepsake::Seams(seams) => {
+                self.dormancy.seams.extend(seams.iter().cloned());
+                self.journal(JournalOrder::Append { record: encode([Entry::Seams(seams)]) });
+            }
+        }
+    }
+
+    fn on_token(&mut self, token: Token, kept: Kept) {
         let (runner, me) = (token.id.runner, self.outbox.me.id);
+        if let Some(known) = self.dormancy.runners.get_mut(&runner).and_then(|it| it.tokens.get_mut(&token.id.number)) {
+            known.kept = kept;
+            return;
+        }
         let engine = self.dormancy.runners.get(&runner).map_or(runner, |it| it.engine);
         let lineage = self.lineage(engine).map(|member| member.peer.id);
         let knowers = lineage.filter(|&it| it != me).chain([me]).collect();
-        if !self.allows_thaws() {
-            return self.dormancy.retired.push((token, knowers));
+        let is_crowded =
+            self.dormancy.token_count as u64 * TOKEN_BYTES >= self.settings.limits.work_bytes / MEMORY_SHARE;
+        if !self.allows_thaws() || is_crowded && kept != Kept::Process {
+            return self.dormancy.retired.push(Known { token, kept, knowers });
         }
         if !self.dormancy.is_sealed {
             self.seal();
         }
         self.journal(JournalOrder::Append { record: encode([Entry::Token(token.clone())]) });
         self.dormancy.unsynced.insert(token.id, None);
-        self.dormancy.add(self.now, token, knowers);
+        self.dormancy.add(self.now, Known { token, kept, knowers });
+        self.dormancy.new_tokens += 1;
+        if self.dormancy.new_tokens == TOKENS_A_COMMIT_MIN {
+            self.dormancy.commit_due = Some(self.now + COMMIT_PATIENCE);
+        }
+    }
+
+    /// What is only appended is lost with the root, if the state is in a bucket.
+    pub(super) fn commit_tokens_if_due(&mut self) {
+        if self.dormancy.commit_due.is_some_and(|due| due <= self.now) {
+            self.commit_tokens();
+        }
     }
 
     fn seal(&mut self) {
@@ -196,9 +311,10 @@ impl Coordinator {
     }
 
     fn commit_tokens(&mut self) {
+        (self.dormancy.new_tokens, self.dormancy.commit_due) = (0, None);
         if self.dormancy.unsynced.values().any(Option::is_none) || !self.dormancy.retired.is_empty() {
             let (id, retired) = (self.outbox.new_id(), std::mem::take(&mut self.dormancy.retired));
-            let record = encode(retired.iter().map(|(token, _)| Entry::Spent(token.id)));
+            let record = encode(retired.iter().map(|it| Entry::Spent(it.token.id)));
             self.dormancy.spending.insert(id, retired);
             self.dormancy.unsynced.values_mut().for_each(|commit| _ = commit.get_or_insert(id));
             self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
@@ -207,8 +323,37 @@ impl Coordinator {
 
     /// Whether a later root could get the results of an engine that has finished, or of those below it.
     pub(super) fn keeps_results(&self, engine: EngineId) -> bool {
+        let runner = |engine| self.dormancy.runners.get(&self.dormancy.runner_of(engine));
+        let is_worth_a_wait = |engine| runner(engine).is_some_and(|it| it.has_had_process && !it.tokens.is_empty());
         self.members.get(&engine).is_some_and(|member| !member.is_silent && !member.is_vacated)
-            && self.subtree(engine).into_iter().any(|it| self.dormancy.has_tokens_on(it))
+            && self.subtree(engine).into_iter().any(is_worth_a_wait)
+    }
+
+    /// Has an engine that is let go lie dormant, if it has results that nothing else would save. What rests on those could
+    /// thaw only after them. So does one whose subgraph was taken back before it could thaw.
+    pub(super) fn let_rest(&mut self, engine: EngineId) {
+        self.dormancy.members_max = self.dormancy.members_max.max(self.members.len());
+        let Dormancy { runners, members_max, no_rests_until, .. } = &self.dormancy;
+        let id = self.dormancy.runner_of(engine);
+        let (Some(runner), Some(member)) = (runners.get(&id), self.members.get(&engine)) else { return };
+        let has_room = || {
+            let resting = runners.values().filter(|it| it.is_resting).count();
+            *no_rests_until <= self.now && resting < members_max * RESTING_A_MEMBER_MAX
+        };
+        let is_sound = member.parent.is_some() && !member.is_silent && !member.is_vacated;
+        if is_sound && self.allows_thaws() && (runner.owes_a_thaw() || runner.has_bulky_result() && has_room()) {
+            let runner = self.dormancy.runner(self.now, id);
+            (runner.is_resting, runner.seen_at) = (true, self.now);
+            self.departing.insert(engine, self.now + self.settings.lease);
+        }
+    }
+
+    /// Places are scarce. The orchestrator would take those of resting engines only one by one, and not for a foreseen need.
+    pub(super) fn end_rests(&mut self) {
+        self.dormancy.no_rests_until = self.now + self.settings.lease;
+        let resting =
+            self.dormancy.runners.iter().filter(|(_, it)| it.is_resting && !it.is_called && !it.owes_a_thaw());
+        Vec::from_iter(resting.map(|(&id, _)| id)).into_iter().for_each(|id| self.discard_runner(id));
     }
 
     /// A root whose store has stopped answering goes on for a while, and all that it takes meanwhile is lost with it.
@@ -222,7 +367,7 @@ impl Coordinator {
         self.dormancy.finished.remove(&commit).into_iter().for_each(|engine| self.on_release(engine, false));
         self.dormancy.unsynced.retain(|_, it| *it != Some(commit));
         let mut news = BTreeMap::<EngineId, Vec<(Path, TokenId)>>::new();
-        for (token, knowers) in self.dormancy.spending.remove(&commit).unwrap_or_default() {
+        for Known { token, knowers, .. } in self.dormancy.spending.remove(&commit).unwrap_or_default() {
             knowers
                 .into_iter()
                 .for_each(|engine| news.entry(engine).or_default().push((token.place.clone(), token.id)));
@@ -242,7 +387,7 @@ impl Coordinator {
         };
         // It may fall dormant only when its lease ends, but no other attempt could start before that either.
         let Runner { engine, tokens, .. } = &self.dormancy.runners[&runner];
-        let is_there = |place: Path| tokens.values().any(|(token, _)| token.place == place);
+        let is_there = |place: Path| tokens.values().any(|known| known.token.place == place);
         // Any other engine could only fail the run.
         let is_needed = self.irreplaceable_commands().any(|path| is_there(without_keys(path)));
         let patience =
@@ -256,7 +401,8 @@ impl Coordinator {
     pub(super) fn note_if_woken(&mut self, engine: EngineId) {
         let Some(id) = self.dormancy.woken.get(&engine).copied() else { return };
         let runner = self.dormancy.runner(self.now, id);
-        (runner.is_called, runner.called_off) = (false, Vec::new());
+        (runner.is_called, runner.called_off, runner.is_resting) = (false, Vec::new(), false);
+        runner.woken_with = runner.tokens.keys().next_back().copied().unwrap_or(0);
         let before = std::mem::replace(&mut runner.engine, engine);
         self.forget_orphan(before);
     }

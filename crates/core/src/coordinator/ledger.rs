@@ -81,8 +81,9 @@ impl Coordinator {
                         self.orphans.suspects.replay_machine(incarnation, machine)
                     }
                     Entry::Image { name, pinned } => _ = self.images.pinned.insert(name, pinned),
-                    Entry::Token(token) => self.dormancy.add(self.now, token, vec![self.outbox.me.id]),
-                    Entry::Spent(token) => _ = self.dormancy.remove(token),
+                    Entry::Token(token) => self.dormancy.replay_token(self.now, token, self.outbox.me.id),
+                    Entry::Seams(seams) => self.dormancy.replay_seams(seams),
+                    Entry::Spent(token) => self.dormancy.replay_spending(token),
                     Entry::Request(request) => {
                         self.ledger.request = request;
                         forget_failures(&mut checkpoints);
@@ -146,7 +147,7 @@ impl Coordinator {
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
             let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
             let head = head.chain(self.images.entries()).chain(self.ledger.request.map(Some).map(Entry::Request));
-            let head = head.chain(self.dormancy.tokens().map(Entry::Token)).chain(self.orphans.suspects.entries());
+            let head = head.chain(self.dormancy.entries()).chain(self.orphans.suspects.entries());
             let records =
                 [vec![Record::in_memory(encode(head))], self.once.records(), execution.checkpoints().records()]
                     .concat();
@@ -240,6 +241,7 @@ impl Coordinator {
         self.note_settled(newly_settled);
         let id = self.on_receipt(origin, FromRoot::Committed { id, accepted: true });
         self.journal(JournalOrder::Commit { id, record, acks });
+        execution.tokens_behind(&commit.cut).into_iter().for_each(|token| _ = self.retire_token(token));
         if is_irreplaceable {
             self.once.last_commit = Some(id);
         }

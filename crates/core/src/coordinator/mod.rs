@@ -227,6 +227,7 @@ impl Coordinator {
             .chain(self.orphans_until)
             .chain(self.orphans.poll_timeout())
             .chain(self.losses.poll_timeout())
+            .chain(self.dormancy.poll_timeout())
             .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
             .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()
@@ -236,6 +237,7 @@ impl Coordinator {
         self.broker.tick(self.now);
         self.expire_queries();
         self.expire_orphans();
+        self.commit_tokens_if_due();
         self.announce_losses_if_due();
         self.check_deadline();
     }

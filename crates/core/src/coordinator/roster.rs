@@ -85,6 +85,9 @@ impl Coordinator {
     pub fn on_notice(&mut self, notice: Notice) {
         // An engine that exits by itself has first seen its messages taken.
         if let Notice::Exited { engine, .. } = notice {
+            if self.dormancy.is_resting_at(engine, self.now) && !self.is_over() {
+                self.end_rests();
+            }
             self.dormancy.retire_engine(engine);
             if self.departing.contains(engine) {
                 self.note_unheard(engine);
@@ -102,6 +105,9 @@ impl Coordinator {
             let place = self.members.get(engine).map(|it| format!(", on {}", it.peer.address.ip().to_canonical()));
             let message = format!("engine {engine}{}: {survivor}", place.unwrap_or_default());
             self.end_run(Outcome::new(Status::Failed, message));
+        }
+        if let Notice::Queued { .. } | Notice::GiveWay { .. } = notice {
+            self.end_rests();
         }
         let is_news = matches!(notice, Notice::Queued { .. }) && !self.lacks_gpus;
         self.broker.notice(self.now, notice);
@@ -320,6 +326,7 @@ impl Coordinator {
                 if is_awaited {
                     self.departing.insert(engine, self.now + self.settings.lease);
                 }
+                self.let_rest(engine);
                 self.dismiss(engine, None);
             }
             self.broker.finished(self.now, engine);
@@ -454,7 +461,8 @@ impl Coordinator {
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
         self.forget_live_commands_on(engine);
-        if lost.is_none() {
+        let rests = self.dormancy.is_resting(engine);
+        if lost.is_none() && !rests {
             self.dormancy.retire_engine(engine);
         }
         if let (None, Some(parent)) = (&lost, member.parent) {
@@ -477,7 +485,7 @@ impl Coordinator {
             if member.is_vacated {
                 self.begin_grace(engine);
             }
-            return self.tell(member.peer, FromRoot::StopCommands);
+            return self.tell(member.peer, if rests { FromRoot::Rest } else { FromRoot::StopCommands });
         }
         self.tell(member.peer, FromRoot::Shutdown { orphaned: lost });
         self.direct(Directive::Forget(engine));

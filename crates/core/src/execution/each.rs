@@ -16,11 +16,13 @@ pub(super) mod ranking;
 mod remaking;
 mod settling;
 mod splitting;
+mod stitching;
 mod stopping;
 mod stowage;
 mod transcript;
 
 pub(super) use keeping::{Ended, Keeper};
+pub(super) use stitching::Stitcher;
 
 use super::provenance::as_state;
 use super::{FrameId, NodeId, State};
@@ -93,7 +95,8 @@ pub(crate) struct Each {
     head_is_needed: bool,
     head_failure: Option<Failure>,
     /// For its outputs. It is new whenever an item has to run again, or to be joined again.
-    pub(super) stamp: Stamp,
+    stamp: Stamp,
+    stitches: stitching::Stitches,
     /// Of the items before the head.
     joined: Provenance,
     /// The last firm barrier that it has passed in the stream of items. No retry upstream takes back what is before it.
@@ -248,6 +251,7 @@ impl Execution {
             head_is_needed: false,
             head_failure: None,
             stamp,
+            stitches: stitching::Stitches::of(self, id),
             joined,
             firm: 0,
             failed_item: None,

@@ -89,7 +89,7 @@ impl Execution {
             contest,
             failures: start.failures,
             earlier_failures: start.earlier_failures.into_iter().collect(),
-            tokens: start.tokens.into_iter().collect(),
+            tokens: start.keepsakes.into_iter().collect(),
             premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),

@@ -184,7 +184,7 @@ impl Execution {
             pooled,
             failures,
             earlier_failures: self.failures_in(id).into_iter().collect(),
-            tokens: self.tokens_in(id),
+            keepsakes: self.keepsakes_in(id),
         };
         self.owe_instalments(delegate, instalments);
         start.digest = start.compute_digest(attempt);
@@ -281,7 +281,8 @@ impl Execution {
         }
         let Some(hand_off) = self.placement.hand_off_of(attempt) else { return };
         let id = self.hand_offs[self.placement.first_of(hand_off)];
-        if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) | ToOwner::Token(_) = news {
+        if let ToOwner::Checkpoints { .. } | ToOwner::Aligned { .. } | ToOwner::Commit(_) | ToOwner::Keepsake(_) = news
+        {
             self.placement.note_advance(hand_off, !matches!(news, ToOwner::Checkpoints { .. }));
         }
         let node = &self.nodes[id];
@@ -303,9 +304,9 @@ impl Execution {
             }
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
-            ToOwner::Token(token) => {
-                self.placement.note_token(hand_off, &token);
-                self.pass_token(id, *token);
+            ToOwner::Keepsake(keepsake) => {
+                self.placement.note_keepsake(hand_off, &keepsake);
+                self.pass_keepsake(id, keepsake);
             }
             ToOwner::Failures { path, count } => self.pass_failures(id, path, count),
             ToOwner::Failed(outcome) => self.fail_frame(node.frame, *outcome),

@@ -68,7 +68,7 @@ pub(crate) use trimming::Trimming;
 pub(crate) use saving::Storing;
 
 use crate::budget::Budget;
-use crate::checkpoints::{CheckpointStore, Path, Token, Tokens, Update};
+use crate::checkpoints::{CheckpointStore, Keepsake, Path, Tokens, Update};
 use crate::outbox::Outbox;
 use crate::placement::{GuestId, HandOffId, Placement};
 use crate::plan::{Plan, PlanId, Wire};
@@ -105,7 +105,7 @@ pub(crate) enum Event {
     /// Root only: a cut to acknowledge.
     Commit(Commit),
     /// Root only: for the journal.
-    Token(Token),
+    Keepsake(Keepsake),
     /// Root only: a rollback has reached below what this sink has acknowledged.
     Contradicted {
         sink: String,
@@ -220,7 +220,7 @@ impl Execution {
         let budget = Budget::new(&setup.settings.limits, checkpoints.account(), checkpoints.indexes());
         Self {
             streams: Streams::new(outbox(), &setup.settings, now),
-            placement: Placement::new(outbox(), setup.settings.lease, now),
+            placement: Placement::new(outbox(), &setup.settings, now),
             outbox: outbox(),
             checkpoints,
             // Its pieces are mostly in the buffer too. At the least memory this comes to 1 MiB.

@@ -257,7 +257,7 @@ impl Execution {
                 let found = self.move_named(&name);
                 self.outbox.tell_root(ToRoot::Moving { query, found });
             }
-            FromRoot::Shutdown { .. } | FromRoot::StopCommands | FromRoot::Reprieve { .. } => {
+            FromRoot::Shutdown { .. } | FromRoot::StopCommands | FromRoot::Rest | FromRoot::Reprieve { .. } => {
                 unreachable!("the engine itself takes these")
             }
         }

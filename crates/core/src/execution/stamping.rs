@@ -6,6 +6,7 @@
 //! or an item are kept. So what rests on another attempt is found out like any other checkpoint that is out of date,
 //! wherever and however late that is. Settled data has the same stamps every time that it is replayed.
 
+use super::each::Stitcher;
 use super::{Execution, FrameId, NodeId, Parent, State};
 use crate::checkpoints::{End, Ending, Stamp};
 use crate::plan::Contents;
@@ -77,7 +78,7 @@ impl Execution {
                 self.stamp_of(self.frame_stamp(node.frame), &node.readers)
             }
             State::Command(run) => run.stamp,
-            State::Each(each) => each.stamp,
+            State::Each(_) => Stitcher::of(self, id).last_stamp(),
             _ => self.new_stamp(id),
         }
     }

@@ -1,9 +1,10 @@
-//! Keeps the [tokens](crate::checkpoints::Token) in and below each outermost frame, and passes new ones up at once.
+//! Keeps the [tokens](crate::checkpoints::Token) and [seams](crate::checkpoints::Seam) in and below each outermost frame,
+//! and passes new ones up at once.
 
 use super::{Event, Execution, FrameId, NodeId, Parent};
-use crate::TokenId;
-use crate::checkpoints::{Path, Token, Tokens};
+use crate::checkpoints::{Cut, Keepsake, Path, Seam, Seams, Token, Tokens};
 use crate::wire::ToOwner;
+use crate::{Action, CommandOrder, TapeOrder, TokenId};
 use offshoot_fleet::RunnerId;
 
 impl Execution {
@@ -12,13 +13,20 @@ impl Execution {
         self.tokens = tokens;
     }
 
-    /// `None` if there are none, which spares most steps the search.
-    fn tokens_around(&self, id: NodeId) -> Option<&Tokens> {
-        let tokens = match &self.frames[self.top_of(id)].parent {
+    fn table_around(&self, id: NodeId) -> &Tokens {
+        match &self.frames[self.top_of(id)].parent {
             Parent::Guest(guest) => &guest.tokens,
             _ => &self.tokens,
-        };
-        Some(tokens).filter(|tokens| !tokens.is_empty())
+        }
+    }
+
+    /// `None` if there are none, which spares most steps the search.
+    pub(super) fn tokens_around(&self, id: NodeId) -> Option<&Tokens> {
+        Some(self.table_around(id)).filter(|tokens| !tokens.is_empty())
+    }
+
+    pub(super) fn seams_around(&self, id: NodeId) -> Option<&Seams> {
+        Some(&self.table_around(id).seams).filter(|seams| !seams.is_empty())
     }
 
     pub(super) fn tokens_mut(&mut self, top: FrameId) -> &mut Tokens {
@@ -28,28 +36,52 @@ impl Execution {
         }
     }
 
-    /// That of a command, or those of the commands in a scope.
-    pub(super) fn tokens_in(&self, id: NodeId) -> Vec<Token> {
-        self.tokens_around(id).into_iter().flat_map(|tokens| tokens.under(&self.node_path(id))).cloned().collect()
+    /// That of a command.
+    pub(super) fn token_of(&self, id: NodeId) -> Option<Token> {
+        self.tokens_around(id)?.under(&self.node_path(id)).last().cloned()
     }
 
+    /// For the delegate of a scope, to which the tokens are of what it must wake.
+    pub(super) fn keepsakes_in(&self, id: NodeId) -> Vec<Keepsake> {
+        let tokens = self.tokens_around(id).into_iter().flat_map(|tokens| tokens.under(&self.node_path(id)));
+        let seams = self.seams_around(id).map(|seams| seams.under(&self.node_path(id))).filter(|it| !it.is_empty());
+        let tokens = tokens.map(|token| Keepsake::Token(token.clone().into(), Default::default()));
+        tokens.chain(seams.map(Keepsake::Seams)).collect()
+    }
+
+    /// A result that was made for this engine is wanted again because its runner is gone, unless this engine stood still.
     pub(super) fn dormant_runner(&self, id: NodeId) -> Option<RunnerId> {
-        self.tokens_around(id)?.runner_of(&self.node_path(id))
+        self.tokens_around(id)?.runner_of(&self.node_path(id), self.placement.has_stood_still())
     }
 
-    /// `id` is the command, or a hand-off that it is in.
-    pub(super) fn pass_token(&mut self, id: NodeId, token: Token) {
-        let top = self.top_of(id);
-        self.tokens_mut(top).insert(token.clone());
-        match self.frames[top].parent {
-            Parent::Guest(_) => self.tell_owner(top, ToOwner::Token(token.into())),
-            _ => self.events.push_back(Event::Token(token)),
+    pub(super) fn pass_seams(&mut self, id: NodeId, seams: Vec<Seam>) {
+        if !seams.is_empty() {
+            self.pass_keepsake(id, Keepsake::Seams(seams));
         }
+    }
+
+    /// `id` is the step that it is of, or a hand-off that this is in.
+    pub(super) fn pass_keepsake(&mut self, id: NodeId, keepsake: Keepsake) {
+        let top = self.top_of(id);
+        self.tokens_mut(top).insert(keepsake.clone());
+        match self.frames[top].parent {
+            Parent::Guest(_) => self.tell_owner(top, ToOwner::Keepsake(keepsake)),
+            _ => self.events.push_back(Event::Keepsake(keepsake)),
+        }
+    }
+
+    /// Root only: those of the attempts that nothing goes back to, once this cut is committed.
+    pub fn tokens_behind(&self, cut: &Cut) -> Vec<TokenId> {
+        let cut = cut.iter().filter(|_| !self.tokens.is_empty());
+        cut.flat_map(|(path, checkpoint)| self.tokens.behind(path, checkpoint)).collect()
     }
 
     pub(super) fn forget_tokens(&mut self, spent: &[(Path, TokenId)]) {
         let forget = |tokens: &mut Tokens| spent.iter().for_each(|(place, id)| tokens.remove(place, *id));
         forget(&mut self.tokens);
         Vec::from_iter(self.guests.values().copied()).into_iter().for_each(|top| forget(self.tokens_mut(top)));
+        for &(_, token) in spent.iter().filter(|_| self.commands.has_recorder()) {
+            self.outbox.act(Action::Command { id: 0, order: CommandOrder::Tape(TapeOrder::Forget(token)) });
+        }
     }
 }

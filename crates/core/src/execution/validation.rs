@@ -2,7 +2,7 @@
 
 use super::{Execution, State};
 use crate::Peer;
-use crate::checkpoints::{Territory, Update, validate_ending};
+use crate::checkpoints::{Keepsake, Territory, Update, validate_ending};
 use crate::plan::PlanId;
 use crate::streams::StreamId;
 use crate::validation::{Validity, require};
@@ -112,7 +112,10 @@ impl Execution {
             ToOwner::Failures { path, count } => {
                 territory().step(path).and(require((0..i64::MAX).contains(count), "an impossible count"))
             }
-            ToOwner::Token(token) => {
+            ToOwner::Keepsake(Keepsake::Seams(seams)) => {
+                seams.iter().try_for_each(|it| territory().step(&it.place).map(drop))
+            }
+            ToOwner::Keepsake(Keepsake::Token(token, _)) => {
                 let (_, step) = territory().step(&token.place)?;
                 require(matches!(step.node.op, Op::Command(_)), "a token of a step that is no command")
             }

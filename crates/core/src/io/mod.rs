@@ -19,7 +19,7 @@ pub use report::{
     Wait,
 };
 pub use settings::{Limits, Settings};
-pub use tapes::{InputStamp, LogPlace, LogTail, LoggedPiece, TapeNews, TapeOrder, TokenId};
+pub use tapes::{InputStamp, Kept, LogPlace, LogTail, LoggedPiece, TapeNews, TapeOrder, TokenId};
 
 use crate::Message;
 use bytes::Bytes;
@@ -207,6 +207,8 @@ pub enum Action {
     /// The last action of any other engine. With an `orphaned` reason, kill commands without any grace.
     Exit {
         orphaned: Option<String>,
+        /// Whether to lie dormant, as an orphan does, although it is none.
+        rests: bool,
         /// To be sent once they are gone.
         last_word: Option<(Peer, Message)>,
     },

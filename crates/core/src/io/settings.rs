@@ -30,6 +30,8 @@ pub struct Settings {
     pub again: Vec<String>,
     /// The journal is from a copy of the run's state, so any of those commands may have started without its knowledge.
     pub is_state_a_copy: bool,
+    /// Whether the orchestrator would outlive the root.
+    pub has_outside_orchestrator: bool,
     /// Makes the ids of this run's steps differ from any other's.
     pub step_seed: [u8; 32],
     /// The run's number in its group.

@@ -13,6 +13,16 @@ pub struct TokenId {
     pub number: u64,
 }
 
+/// What a token stands for, as far as an engine has heard since its core began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kept {
+    /// A command that would be frozen, and may have finished since.
+    #[default]
+    Process,
+    /// All that a finished command gave. It `is_bulky` if that is too much to be settled.
+    Result { is_bulky: bool, has_thawed: bool },
+}
+
 /// Where a part of an input ends, with the digest up to there and the attempts that it rests on.
 #[derive(Clone, Copy, Debug)]
 pub struct InputStamp(pub(crate) Pos);
@@ -53,8 +63,10 @@ pub struct LogTail {
 pub enum TapeOrder {
     /// Comes just before the spawn of a command that may lie dormant. `basis` is a digest of all that it rests on but
     /// its inputs. With the `token` of an earlier attempt at its place, it is `held`. A `live` command's outputs go on
-    /// from these offsets.
-    Begin { basis: [u8; 32], token: Option<TokenId>, live_from: Option<[u64; 3]> },
+    /// from these offsets. If it could outlive its parent, its result is kept, and is bulky at over `copy_rate` bytes a second.
+    Begin { basis: [u8; 32], token: Option<TokenId>, live_from: Option<[u64; 3]>, copy_rate: Option<u64> },
+    /// Of no command in particular: the token is spent for good.
+    Forget(TokenId),
     /// This much of a `live` command's output is acknowledged, so no later core will want it.
     Saved { output: usize, offset: u64 },
     /// Of the feed, or the end, that comes next.
@@ -69,8 +81,8 @@ pub enum TapeOrder {
 
 #[derive(Debug)]
 pub enum TapeNews {
-    /// The command would outlast this core.
-    Offered { id: u64, token: TokenId },
+    /// The command would outlast this core. It is said again, with the same token, when the command has finished.
+    Offered { id: u64, token: TokenId, kept: Kept },
     /// The command is the dormant attempt that its token names, and has the same inputs. Its `Ready` follows.
     Matched { id: u64 },
     /// The attempt can no longer be thawed.

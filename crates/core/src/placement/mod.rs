@@ -128,6 +128,7 @@ pub(crate) struct Placement {
     events: VecDeque<Event>,
     /// The root is its own.
     parent: Peer,
+    has_outside_orchestrator: bool,
     lease_length: Time,
     leases: Leases,
     /// When to ask for the lease again, and do the other chores of that rhythm.
@@ -160,6 +161,8 @@ pub(crate) struct Placement {
     /// Every engine that it has exchanged messages with and doesn't know to be gone.
     peers: BTreeSet<EngineId>,
     remains: remains::Remains,
+    /// Those of the pools' engines that it has lost.
+    lost_runners: BTreeSet<offshoot_fleet::RunnerId>,
     leaving: bool,
     /// When its notice ends.
     stop_at: Time,
@@ -168,9 +171,12 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    pub fn new(outbox: Outbox, lease: Time, now: Time) -> Self {
+    pub fn new(outbox: Outbox, settings: &crate::Settings, now: Time) -> Self {
+        let lease = settings.lease;
         Self {
             now,
+            lost_runners: BTreeSet::new(),
+            has_outside_orchestrator: settings.has_outside_orchestrator,
             parent: outbox.root,
             lease_length: lease,
             leases: if outbox.is_root() { Leases::of_root(lease) } else { Leases::of_child(now, lease, outbox.root) },

@@ -387,7 +387,8 @@ impl Placement {
     /// Takes a lost engine out of its pool, and gives the hand-offs that it ran.
     pub(super) fn leave_pool(&mut self, id: PoolId, engine: EngineId) -> Vec<HandOffId> {
         self.review_pool(id);
-        let running = self.pools[id].members.remove(engine).running;
+        let Member { running, woken, .. } = self.pools[id].members.remove(engine);
+        self.lost_runners.insert(woken.unwrap_or(engine));
         running.iter().for_each(|hand_off| _ = self.pools[id].recalled.remove(hand_off));
         running
     }

@@ -7,8 +7,8 @@ use super::hand_offs::{HandOff, Site};
 use super::members::Member;
 use super::pools::Pool;
 use super::{HandOffId, Home, Placement, PoolId};
-use crate::checkpoints::{Token, without_keys};
-use crate::{DORMANCY_MAX, EngineId, Time};
+use crate::checkpoints::{Keepsake, without_keys};
+use crate::{DORMANCY_MAX, EngineId, Kept, Time};
 use offshoot_fleet::RunnerId;
 
 /// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
@@ -38,10 +38,12 @@ impl Pool {
 }
 
 impl Placement {
-    /// The token comes from the hand-off's delegate, or from below it.
-    pub fn note_token(&mut self, id: HandOffId, token: &Token) {
+    /// It comes from the hand-off's delegate, or from below it.
+    pub fn note_keepsake(&mut self, id: HandOffId, keepsake: &Keepsake) {
         let subgraph = &mut self.hand_offs[id].subgraph;
-        if token.hand_off_length == without_keys(&subgraph.path).len() {
+        if let Keepsake::Token(token, Kept::Process) = keepsake
+            && token.hand_off_length == without_keys(&subgraph.path).len()
+        {
             subgraph.dormant = Some(token.id.runner);
         }
     }
@@ -50,19 +52,44 @@ impl Placement {
     /// And after this engine has stood still, a child's silence means that it lies dormant.
     pub(super) fn prefers_runner(&self, id: HandOffId) -> bool {
         let subgraph = &self.hand_offs[id].subgraph;
-        let has_stood_still = self.has_lapsed_since(self.now.saturating_sub(self.lease_length * PATIENCE_LEASES));
-        subgraph.dormant.is_some() && (subgraph.runs_once || has_stood_still)
+        subgraph.dormant.is_some() && (subgraph.runs_once || self.has_stood_still())
+    }
+
+    pub fn has_stood_still(&self) -> bool {
+        self.has_lapsed_since(self.now.saturating_sub(self.lease_length * PATIENCE_LEASES))
+    }
+
+    /// A root's own orchestrator dies with it, and could wake nothing.
+    pub fn may_outlive_parent(&self) -> bool {
+        self.has_outside_orchestrator || self.parent != self.outbox.root
     }
 
     /// For a hand-off that is new or has been lost, just before it looks for a delegate.
     pub(super) fn await_runner(&mut self, id: HandOffId) {
         let hand_off = &mut self.hand_offs[id];
         hand_off.awaited = hand_off.subgraph.dormant.filter(|runner| !self.children.contains_key(runner));
-        if let (Some(_), Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
-            // The root ends this wait sooner, with another engine, if the command may start again.
-            let for_once = if hand_off.subgraph.runs_once { DORMANCY_MAX } else { Time::ZERO };
-            let until = self.now + self.lease_length * PATIENCE_LEASES + for_once;
-            self.pools[*pool].awaiting.insert(id, Patience { until, has_asked: false });
+        if let (Some(runner), &Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
+            let patience = self.patience_for(id, pool, runner);
+            if patience.is_zero() {
+                self.hand_offs[id].awaited = None;
+            } else {
+                self.pools[pool].awaiting.insert(id, Patience { until: self.now + patience, has_asked: false });
+            }
+        }
+    }
+
+    /// The root ends the wait sooner, with another engine, if there is room for one and the command may start again.
+    fn patience_for(&self, id: HandOffId, pool: PoolId, runner: RunnerId) -> Time {
+        let HandOff { subgraph, turn_at, .. } = &self.hand_offs[id];
+        if subgraph.runs_once {
+            self.lease_length * PATIENCE_LEASES + DORMANCY_MAX
+        } else if self.lost_runners.contains(&runner) && !self.pools[pool].has(runner) && !self.has_stood_still() {
+            // Its own machine has been silent for a lease. It is awaited no longer than its work would take again.
+            let worked = self.now.saturating_sub(*turn_at + self.lease_length);
+            // Waits end with a beat.
+            worked.min(self.lease_length / 2).saturating_sub(self.beat_interval())
+        } else {
+            self.lease_length * PATIENCE_LEASES
         }
     }
 
@@ -85,12 +112,20 @@ impl Placement {
 
     pub(super) fn end_long_waits_for_runners(&mut self) {
         let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.iter().map(move |item| (id, item)));
-        for (id, item) in
-            Vec::from_iter(all.filter(|(_, (_, patience))| patience.until <= self.now).map(|(id, it)| (id, *it.0)))
-        {
+        let is_over = |&(id, (&item, patience)): &(PoolId, (&HandOffId, &Patience))| {
+            patience.until <= self.now
+                && (patience.until + DORMANCY_MAX <= self.now || !self.is_runner_at_work(id, item))
+        };
+        for (id, item) in Vec::from_iter(all.filter(is_over).map(|(id, it)| (id, *it.0))) {
             self.stop_awaiting_runner(item);
             self.review_pool(id);
         }
+    }
+
+    /// On another item. That is worth waiting for, since all that rests on this one would run again with it.
+    fn is_runner_at_work(&self, id: PoolId, item: HandOffId) -> bool {
+        let runner = self.pools[id].members.iter().find(|(_, member)| member.woken == self.hand_offs[item].awaited);
+        runner.is_some_and(|(engine, _)| self.now < self.children[engine].worked_at + self.lease_length)
     }
 
     /// The most urgent first.

@@ -8,9 +8,10 @@ mod recent_log;
 mod reel;
 mod tape;
 
+use crate::checkpoints::Pos;
 use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
 use offshoot_fleet::RunnerId;
-use offshoot_graph::{CommandEvent, CommandSpec, Piece};
+use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec, Piece};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tape::Tape;
 
@@ -24,8 +25,12 @@ const RECENT_LOG_BYTES_MAX: u64 = 256 << 10;
 /// Any values give right answers.
 #[derive(Clone, Debug)]
 pub struct TapeLimits {
-    /// An attempt that has run for less is sooner done again than recorded in the journal.
-    pub offer_after: Time,
+    /// An attempt that has run for less is sooner done again than frozen. `None` if no command can be frozen here.
+    pub offer_after: Option<Time>,
+    /// The same for one that has finished, whose result is only to be recorded in the journal.
+    pub result_work_min: Time,
+    /// How many results are kept. The oldest give way, as they do when the tapes are full.
+    pub results_max: usize,
     /// What one tape may hold at first, and how much more for each second that its command has run.
     pub allowance_bytes: u64,
     pub bytes_a_second: u64,
@@ -33,8 +38,8 @@ pub struct TapeLimits {
     pub bytes_max: u64,
     /// The memory for the ends of all attempts' logs.
     pub log_bytes_max: u64,
-    /// How long a result is kept once the core has it. More than a lease, as its parent may be dead already.
-    pub result_time: Time,
+    /// How long the end of a result's log is kept. More than a lease, as the root may be dead already.
+    pub log_time: Time,
     /// At most [`DORMANCY_MAX`].
     pub dormancy: Time,
 }
@@ -98,6 +103,10 @@ pub struct Recorder {
     dying: BTreeSet<u64>,
     /// The attempts that are ready, which the core hears only then.
     ready: BTreeSet<u64>,
+    /// The attempts that have finished, and that no core is at work on.
+    results: BTreeSet<u64>,
+    /// Since when it has had no core. A later one may take its time over the results.
+    orphaned_at: Option<Time>,
     taped_bytes: u64,
     log_bytes: u64,
     /// No tape needs a tick before this.
@@ -107,7 +116,7 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(runner: RunnerId, limits: TapeLimits) -> Self {
-        let (tapes, adopted, dying, ready, actions) = Default::default();
+        let (tapes, adopted, dying, ready, results, actions) = Default::default();
         let due = Time::MAX;
         Self {
             runner,
@@ -119,6 +128,8 @@ impl Recorder {
             adopted,
             dying,
             ready,
+            results,
+            orphaned_at: None,
             taped_bytes: 0,
             log_bytes: 0,
             due,
@@ -133,7 +144,11 @@ impl Recorder {
 
     /// When to call [`Self::tick`], with or without a core.
     pub fn poll_timeout(&self) -> Time {
-        self.due
+        self.due.min(self.results_due())
+    }
+
+    fn results_due(&self) -> Time {
+        self.orphaned_at.filter(|_| !self.results.is_empty()).map_or(Time::MAX, |at| at + self.limits.dormancy)
     }
 
     /// Whether a later core could carry anything on. Without a core, the process exits once there is nothing.
@@ -144,7 +159,12 @@ impl Recorder {
     /// Takes the core's [`crate::Action::Command`].
     pub fn on_order(&mut self, now: Time, id: u64, order: CommandOrder) {
         let attempt = self.adopted.get(&id).copied().unwrap_or(self.base + id);
+        self.orphaned_at = None;
         match order {
+            CommandOrder::Tape(TapeOrder::Forget(token)) => {
+                let result = self.results.iter().copied().find(|it| self.tapes[it].token() == Some(token));
+                result.into_iter().for_each(|result| self.change(result, Tape::forget));
+            }
             CommandOrder::Tape(begin @ TapeOrder::Begin { .. }) => self.next = Some(begin),
             CommandOrder::Spawn(spec) => self.spawn(now, id, spec),
             CommandOrder::Go if self.adopted.contains_key(&id) => {
@@ -171,14 +191,15 @@ impl Recorder {
     fn log_share(&self, attempt: u64) -> u64 {
         let Some(tape) = self.tapes.get(&attempt) else { return 0 };
         let left = self.limits.log_bytes_max - (self.log_bytes - tape.recent_log.bytes());
-        left.min(self.limits.log_bytes_max / self.tapes.len() as u64).min(RECENT_LOG_BYTES_MAX)
+        let at_work = (self.tapes.len() - self.results.len()).max(1);
+        left.min(self.limits.log_bytes_max / at_work as u64).min(RECENT_LOG_BYTES_MAX)
     }
 
     fn spawn(&mut self, now: Time, id: u64, mut spec: Box<CommandSpec>) {
         let attempt = self.base + id;
-        if let Some(TapeOrder::Begin { basis, token, live_from }) = self.next.take() {
+        if let Some(TapeOrder::Begin { basis, token, live_from, copy_rate }) = self.next.take() {
             let named = token.and_then(|_| self.tapes.iter_mut().find(|(_, tape)| tape.token() == token));
-            match named.map(|(&earlier, tape)| (earlier, tape.may_match(&basis) && tape.wind_to(live_from))) {
+            match named.map(|(&earlier, tape)| (earlier, tape.may_match(now, &basis) && tape.wind_to(live_from))) {
                 Some((earlier, true)) => {
                     self.adopted.insert(id, earlier);
                     return self.change(earlier, |tape, out| tape.begin_matching(id, &spec, out));
@@ -186,7 +207,7 @@ impl Recorder {
                 Some((earlier, false)) => self.change(earlier, Tape::discard),
                 None => {}
             }
-            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec, live_from));
+            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec, live_from, copy_rate));
             self.change(attempt, |tape, _| tape.note_if_started(now));
             // A later core may want to know.
             spec.reports_exit = true;
@@ -217,14 +238,38 @@ impl Recorder {
         if let Some(tape) = self.tapes.get(&attempt) {
             let TapeLimits { allowance_bytes, bytes_a_second, bytes_max, .. } = self.limits;
             let earned = allowance_bytes.saturating_add((tape.age(now).as_secs_f64() * bytes_a_second as f64) as u64);
-            let room = earned
-                .saturating_sub(tape.bytes() + tape.trimmed_bytes())
-                .min(bytes_max.saturating_sub(self.taped_bytes));
+            let room = earned.saturating_sub(tape.bytes() + tape.trimmed_bytes());
+            match &event {
+                CommandEvent::Output { pieces, .. } if tape.is_whole() && size_of_clip(pieces) <= room => {
+                    self.drop_results_while(|it| it.taped_bytes + size_of_clip(pieces) > bytes_max);
+                }
+                CommandEvent::Finished(CommandOutcome::Accepted(_)) => self.offer_result(now, attempt),
+                _ => {}
+            }
+            let room = room.min(bytes_max.saturating_sub(self.taped_bytes));
             self.change(attempt, |tape, out| tape.on_event(now, event, room, out));
         } else if let Some(id) = attempt.checked_sub(self.base) {
             self.actions.push_back(RecorderAction::Input(Input::Command { id, event }));
         } else if let CommandEvent::Log(_) | CommandEvent::Attached(_) = event {
             self.actions.push_back(RecorderAction::Order { attempt, order: CommandOrder::LogSaved });
+        }
+    }
+
+    /// For an attempt that has just succeeded.
+    fn offer_result(&mut self, now: Time, attempt: u64) {
+        self.drop_results_while(|it| it.results.len() >= it.limits.results_max);
+        let Some(tape) = self.tapes.get(&attempt) else { return };
+        let kept = tape.kind_of_result(now);
+        let token = match tape.token() {
+            None if tape.is_result_worth_keeping(now, &self.limits) => Some(self.new_token()),
+            token => token,
+        };
+        token.into_iter().for_each(|token| self.change(attempt, |tape, out| tape.offer_result(token, kept, out)));
+    }
+
+    fn drop_results_while(&mut self, is_full: impl Fn(&Self) -> bool) {
+        while let Some(&oldest) = self.results.first().filter(|_| is_full(self)) {
+            self.change(oldest, Tape::discard);
         }
     }
 
@@ -235,12 +280,13 @@ impl Recorder {
 
     pub fn tick(&mut self, now: Time) {
         self.due = Time::MAX;
+        self.drop_results_while(|it| it.results_due() <= now);
         for attempt in Vec::from_iter(self.tapes.keys().copied()) {
             let tape = &self.tapes[&attempt];
             if now < tape.due(&self.limits) {
                 self.due = self.due.min(tape.due(&self.limits));
             } else if tape.token().is_some() {
-                self.change(attempt, Tape::discard);
+                self.change(attempt, Tape::expire);
             } else {
                 let token = self.new_token();
                 self.change(attempt, |tape, out| tape.offer(token, out));
@@ -259,6 +305,7 @@ impl Recorder {
             self.change(attempt, |tape, out| tape.on_orphaned(now, out));
         }
         (self.base, self.next) = (self.base + NUMBERS_A_CORE, None);
+        self.orphaned_at.get_or_insert(now);
     }
 
     /// Every change to a tape goes through here, which keeps the totals and drops a tape that is over.
@@ -272,11 +319,16 @@ impl Recorder {
         if let Some(id) = id.filter(|_| tape.id().is_none()) {
             self.adopted.remove(&id);
         }
+        _ = if tape.is_result() { self.results.insert(attempt) } else { self.results.remove(&attempt) };
         if tape.is_over() {
             self.dying.extend((id.is_none() && !tape.has_finished()).then_some(attempt));
             self.tapes.remove(&attempt);
         }
     }
+}
+
+fn size_of_clip(pieces: &[Piece]) -> u64 {
+    pieces.iter().map(Pos::length_of).sum()
 }
 
 fn tell(news: TapeNews, out: &mut Actions) {
@@ -286,22 +338,27 @@ fn tell(news: TapeNews, out: &mut Actions) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use offshoot_graph::CommandOutcome;
 
     #[test]
     fn an_attempt_is_ready_only_once_the_frozen_one_that_it_replaces_is_gone() {
         let limits = TapeLimits {
-            offer_after: Time::ZERO,
+            offer_after: Some(Time::ZERO),
+            result_work_min: Time::ZERO,
+            results_max: 1,
             allowance_bytes: 1,
             bytes_a_second: 1,
             bytes_max: 1,
             log_bytes_max: 1,
-            result_time: DORMANCY_MAX,
+            log_time: DORMANCY_MAX,
             dormancy: DORMANCY_MAX,
         };
         let (mut recorder, now) = (Recorder::new(1, limits), Time::ZERO);
         let spawn = |recorder: &mut Recorder, basis, token: Option<TokenId>| {
-            recorder.on_order(now, 1, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from: None }));
+            recorder.on_order(
+                now,
+                1,
+                CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from: None, copy_rate: None }),
+            );
             recorder.on_order(
                 now,
                 1,

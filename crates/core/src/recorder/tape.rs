@@ -3,9 +3,8 @@
 use super::intake::{Intake, Verdict};
 use super::recent_log::RecentLog;
 use super::reel::{Reel, Step};
-use super::{Actions, Clip, RecorderAction, TapeLimits, tell};
-use crate::checkpoints::Pos;
-use crate::{CommandOrder, Input, LogPlace, TapeNews, TapeOrder, Time, TokenId};
+use super::{Actions, Clip, RecorderAction, TapeLimits, size_of_clip, tell};
+use crate::{CommandOrder, Input, Kept, LogPlace, TapeNews, TapeOrder, Time, TokenId};
 use offshoot_graph::{CommandEvent, CommandOutcome, CommandOutput, CommandSpec, OptionKind, Piece, Usage};
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
@@ -16,9 +15,9 @@ enum Stage {
     Live {
         id: u64,
     },
-    /// The core has its result, which may not have got any further.
+    /// The core has its result, which may not have got any further. After a while, the end of its log is dropped.
     Delivered {
-        at: Time,
+        at: Option<Time>,
     },
     Dormant {
         since: Time,
@@ -41,6 +40,9 @@ pub(super) struct Tape {
     basis: [u8; 32],
     stage: Stage,
     token: Option<TokenId>,
+    kept: Kept,
+    /// As in [`TapeOrder::Begin`].
+    copy_rate: Option<u64>,
     /// The size of its clips, or `None` once they are erased.
     bytes: Option<u64>,
     trimmed_bytes: u64,
@@ -72,7 +74,14 @@ pub(super) struct Tape {
 }
 
 impl Tape {
-    pub fn new(attempt: u64, id: u64, basis: [u8; 32], spec: &CommandSpec, live_from: Option<[u64; 3]>) -> Self {
+    pub fn new(
+        attempt: u64,
+        id: u64,
+        basis: [u8; 32],
+        spec: &CommandSpec,
+        live_from: Option<[u64; 3]>,
+        copy_rate: Option<u64>,
+    ) -> Self {
         let inputs = spec.inputs();
         let is_awaited =
             |&input: &usize| inputs[input].row().kind == OptionKind::FileStream || !spec.checkpoint_files.is_empty();
@@ -81,6 +90,8 @@ impl Tape {
             basis,
             stage: Stage::Live { id },
             token: None,
+            kept: Kept::Process,
+            copy_rate,
             bytes: Some(0),
             trimmed_bytes: 0,
             is_incomplete: false,
@@ -130,14 +141,55 @@ impl Tape {
         matches!(self.stage, Stage::Over)
     }
 
-    /// When it is to be offered or, if it has a token, discarded.
+    /// Whether it has all that its command has given.
+    pub fn is_whole(&self) -> bool {
+        self.bytes.is_some() && !self.is_incomplete
+    }
+
+    pub fn is_result(&self) -> bool {
+        self.has_finished() && matches!(self.stage, Stage::Delivered { .. } | Stage::Dormant { .. })
+    }
+
+    pub fn is_result_worth_keeping(&self, now: Time, limits: &TapeLimits) -> bool {
+        self.copy_rate.is_some()
+            && self.is_whole()
+            && matches!(self.stage, Stage::Live { .. })
+            && self.age(now) >= limits.result_work_min
+    }
+
+    pub fn kind_of_result(&self, now: Time) -> Kept {
+        let is_bulky =
+            self.copy_rate.is_some_and(|rate| self.bytes() as f64 > self.age(now).as_secs_f64() * rate as f64);
+        Kept::Result { is_bulky, has_thawed: false }
+    }
+
+    /// When it is to be offered or, if it has a token, to [expire](Self::expire).
     pub fn due(&self, limits: &TapeLimits) -> Time {
         match (self.stage, self.started_at) {
-            (Stage::Live { .. }, Some(at)) if self.token.is_none() && !self.is_incomplete => at + limits.offer_after,
-            (Stage::Delivered { at }, _) => at + limits.result_time,
-            (Stage::Dormant { since } | Stage::Matching { since, .. }, _) => since + limits.dormancy,
+            (Stage::Live { .. }, Some(at)) if self.token.is_none() && !self.is_incomplete => {
+                limits.offer_after.map_or(Time::MAX, |age| at + age)
+            }
+            (Stage::Delivered { at: Some(at) }, _) => at + limits.log_time,
+            (Stage::Dormant { since } | Stage::Matching { since, .. }, _) if !self.has_finished() => {
+                since + limits.dormancy
+            }
             _ => Time::MAX,
         }
+    }
+
+    pub fn expire(&mut self, out: &mut Actions) {
+        match self.stage {
+            Stage::Delivered { .. } if self.copy_rate.is_some() => {
+                (self.stage, self.recent_log) = (Stage::Delivered { at: None }, RecentLog::default());
+            }
+            _ => self.discard(out),
+        }
+    }
+
+    /// Its token is spent already.
+    pub fn forget(&mut self, out: &mut Actions) {
+        self.token = None;
+        self.discard(out);
     }
 
     pub fn note_if_started(&mut self, now: Time) {
@@ -150,7 +202,14 @@ impl Tape {
         let Stage::Live { id } = self.stage else { unreachable!("no other is due without a token") };
         self.token = Some(token);
         out.push_back(RecorderAction::Protect { attempt: self.attempt });
-        tell(TapeNews::Offered { id, token }, out);
+        tell(TapeNews::Offered { id, token, kept: self.kept }, out);
+    }
+
+    pub fn offer_result(&mut self, token: TokenId, kept: Kept, out: &mut Actions) {
+        self.kept = kept;
+        if let Stage::Live { .. } = self.stage {
+            self.offer(token, out);
+        }
     }
 
     fn order(&self, order: CommandOrder, out: &mut Actions) {
@@ -217,7 +276,11 @@ impl Tape {
         self.outputs.iter_mut().for_each(Reel::rewind);
     }
 
-    pub fn may_match(&self, basis: &[u8; 32]) -> bool {
+    /// A result may be wanted again by the core that has had it.
+    pub fn may_match(&mut self, now: Time, basis: &[u8; 32]) -> bool {
+        if let Stage::Delivered { .. } = self.stage {
+            self.lie_dormant(now);
+        }
         matches!(self.stage, Stage::Dormant { .. }) && self.basis == *basis
     }
 
@@ -258,6 +321,9 @@ impl Tape {
     pub fn thaw(&mut self, now: Time, token: TokenId, out: &mut Actions) {
         let Stage::Matching { id, since, is_matched: true } = self.stage else { return };
         self.stage = Stage::Live { id };
+        if let Kept::Result { has_thawed, .. } = &mut self.kept {
+            *has_thawed = true;
+        }
         self.offer(token, out);
         self.started_at.iter_mut().for_each(|at| *at += now.saturating_sub(since));
         out.push_back(RecorderAction::Thaw { attempt: self.attempt });
@@ -363,7 +429,7 @@ impl Tape {
 
     /// The answer to an earlier core's read is kept whatever the room, as it has nowhere else to go.
     fn record(&mut self, output: usize, pieces: Vec<Piece>, room: u64, out: &mut Actions) {
-        let (number, size) = (self.outputs[output].add_clip(&pieces), pieces.iter().map(Pos::length_of).sum::<u64>());
+        let (number, size) = (self.outputs[output].add_clip(&pieces), size_of_clip(&pieces));
         if (size > room || self.is_incomplete) && !self.outputs[output].needs_clips() {
             self.is_incomplete = true;
             self.withdraw(out);
@@ -415,6 +481,6 @@ impl Tape {
             return self.end_as(outcome, out);
         }
         self.report(CommandEvent::Finished(outcome), out);
-        self.stage = Stage::Delivered { at: now };
+        self.stage = Stage::Delivered { at: Some(now) };
     }
 }

@@ -1,7 +1,7 @@
 //! The core's records in the run's journal. A record is a run of postcard [`Entry`]s. Replayed in order they give the
 //! root's store of checkpoints. The order of fields and variants is the stored format.
 
-use crate::checkpoints::{Path, Token, Update};
+use crate::checkpoints::{Path, Seam, Token, Update};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub(crate) enum Entry {
         incarnation: u32,
         machine: u64,
     },
+    Seams(Vec<Seam>),
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
@@ -60,7 +61,12 @@ pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
     for entry in decode(record) {
         match entry.ok()? {
             Entry::Claim(_) | Entry::Unfinished(..) => return None,
-            Entry::Layout(_) | Entry::Update(_) | Entry::Token(_) | Entry::Suspects { .. } | Entry::Machine { .. } => {}
+            Entry::Layout(_)
+            | Entry::Update(_)
+            | Entry::Token(_)
+            | Entry::Seams(_)
+            | Entry::Suspects { .. }
+            | Entry::Machine { .. } => {}
             lasting @ (Entry::Orphans(_) | Entry::Image { .. } | Entry::Spent(_) | Entry::Request(_)) => {
                 kept.push(lasting)
             }

@@ -10,7 +10,7 @@ pub(crate) use encoding::{pack_pieces, unpack_pieces};
 pub(crate) use lending::{Asking, ChunkName, Loan, Note, Portion};
 pub(crate) use packed::PackedUpdates;
 
-use crate::checkpoints::{Checkpoint, Cut, Ending, Path, Pos, Token, Update, digest_of};
+use crate::checkpoints::{Checkpoint, Cut, Ending, Keepsake, Path, Pos, Update, digest_of};
 use crate::io::{CommandEnding, MoveReason, Outcome, Part, Peer, Time, TokenId};
 use crate::plan::{Plan, PlanId};
 use bytes::Bytes;
@@ -284,15 +284,15 @@ pub(crate) struct Start {
     /// As [`ToDelegate::Hold`].
     pub is_held: bool,
     pub premises: Premises,
-    /// Of the earlier attempts at its commands.
-    pub tokens: Vec<Token>,
+    /// Of the earlier attempts at its steps.
+    pub keepsakes: Vec<Keepsake>,
     /// How long the items in it took in earlier runs, if it comes with its plans.
     pub lengths: crate::execution::Earlier,
 }
 
 impl Start {
     pub fn compute_digest(&self, attempt: u64) -> u64 {
-        let part = (self.lane, self.role, self.is_held, &self.earlier_failures, &self.tokens, self.instalments);
+        let part = (self.lane, self.role, self.is_held, &self.earlier_failures, &self.keepsakes, self.instalments);
         digest_of(&(attempt, self.plan, &self.place, &self.args, &self.blocks, &self.shared, part))
     }
 }
@@ -409,7 +409,7 @@ pub(crate) enum ToOwner {
     /// Answers an abort, once no command of the attempt runs, here or below.
     Stopped,
     /// For the root, by way of every engine between.
-    Token(Box<Token>),
+    Keepsake(Keepsake),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -744,6 +744,8 @@ pub(crate) enum FromRoot {
     },
     /// Stop your commands, send what they still print, and exit.
     StopCommands,
+    /// The same, but lie dormant with the results that you have.
+    Rest,
     /// No command runs any more on your former child, or below it.
     Cleared {
         engine: EngineId,

@@ -89,12 +89,13 @@ impl Live {
         root.store.set_source_starts(offshoot_lang::source_starts(&program, &arguments));
         root.store.check_commits_out_in(folder.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
+        settings.has_outside_orchestrator = !matches!(launch.orchestrator, Orchestrator::Local(_));
         let has_effects = has_effects(&program);
         if has_effects
             || offshoot_storage::PipeReader::of(&program, None).exists
             || launch.cache.reuses.is_some()
             // An earlier root may have left frozen commands.
-            || (incarnation > 1 && !matches!(launch.orchestrator, Orchestrator::Local(_)))
+            || (incarnation > 1 && settings.has_outside_orchestrator)
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy(has_effects));
             settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;

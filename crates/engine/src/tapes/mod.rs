@@ -21,7 +21,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
 const OFFER_AFTER: Duration = Duration::from_secs(2);
-/// A command that prints faster than settling would copy gives its chance up after this much.
+const RESULT_WORK_MIN: Duration = Duration::from_millis(250);
+const RESULTS_MAX: usize = 256;
+/// A command that prints this many times faster than settling would copy gives its chance up, after its allowance.
+/// At that rate a tape takes about 2% of a core.
+const RATE_OVER_SETTLING: u64 = 4;
 const ALLOWANCE_BYTES: u64 = 2 << 20;
 const TAPED_BYTES_MAX: u64 = 8 << 30;
 /// This part of the stream buffer's size stays in memory, and as much again may wait for the disk. The ends of
@@ -89,12 +93,14 @@ pub struct Tapes {
 impl Tapes {
     pub fn new(runtime: &Handle, id: RunnerId, settings: &Settings, folder: PathBuf, mailbox: Arc<Mailbox>) -> Self {
         let limits = TapeLimits {
-            offer_after: OFFER_AFTER,
+            offer_after: offshoot_os::supervise::may_freeze_commands().then_some(OFFER_AFTER),
+            result_work_min: RESULT_WORK_MIN,
+            results_max: RESULTS_MAX,
             allowance_bytes: ALLOWANCE_BYTES,
-            bytes_a_second: settings.limits.copy_bytes_a_worked_second,
+            bytes_a_second: settings.limits.copy_bytes_a_worked_second.saturating_mul(RATE_OVER_SETTLING),
             bytes_max: settings.limits.spool_bytes.min(TAPED_BYTES_MAX),
             log_bytes_max: settings.limits.buffer_bytes / FRESH_PARTS,
-            result_time: settings.lease * 2,
+            log_time: settings.lease * 2,
             dormancy: DORMANCY_MAX,
         };
         let (disk, jobs) = mpsc::unbounded_channel();

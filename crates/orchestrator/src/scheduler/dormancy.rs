@@ -34,7 +34,6 @@ pub(super) struct Runner {
     until: Duration,
     /// If not, its run has given it up, but it may have yet to notice.
     pub has_reported: bool,
-    is_spared: bool,
     /// As it has reported. After a restart its session doesn't tell, since all runs' warm machines share one.
     run_id: Option<String>,
 }
@@ -98,18 +97,13 @@ impl<B: Backend> Scheduler<B> {
         let until = now + self.reap_after + DORMANCY_MAX;
         self.dormancy.review_at.get_or_insert(until);
         self.changed = true;
-        self.dormancy.runners.entry(key).or_insert(Runner {
-            until,
-            has_reported: false,
-            is_spared: false,
-            run_id: None,
-        })
+        self.dormancy.runners.entry(key).or_insert(Runner { until, has_reported: false, run_id: None })
     }
 
     /// Releases the engine, but leaves its process.
     pub(super) fn spare(&mut self, now: Duration, key: Key) {
         match self.engine(key) {
-            Some(Engine { stopping: false, .. }) => self.runner(now, key).is_spared = true,
+            Some(Engine { stopping: false, .. }) => _ = self.runner(now, key),
             _ => self.release(key, true),
         }
     }
@@ -232,13 +226,11 @@ impl<B: Backend> Scheduler<B> {
         }
         let victims = self.dormancy.runners.iter().filter(|it| is_in_the_way(*it.0) && self.call_for(*it.0).is_none());
         let victim = victims.min_by_key(|(key, runner)| (runner.has_reported, runner.until, **key));
-        let Some((&key, &Runner { is_spared, .. })) = victim.filter(|_| !self.frees_a_place(session, among)) else {
+        let Some((&key, _)) = victim.filter(|_| !self.frees_a_place(session, among)) else {
             return false;
         };
-        if !is_spared {
-            let reason = "it lay dormant, and its place was needed".to_owned();
-            self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor: None });
-        }
+        let reason = "it lay dormant, and its place was needed".to_owned();
+        self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor: None });
         self.release(key, true);
         self.evicted.push(key);
         true

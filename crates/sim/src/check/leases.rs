@@ -56,6 +56,14 @@ impl Leases {
         self.tenants.entry(engine).and_modify(|tenant| tenant.graced_by = Some(root));
     }
 
+    /// Those that are, or were, below the engine. A root is above all.
+    pub fn below(&self, engine: EngineId) -> impl Iterator<Item = EngineId> {
+        let is_root = !self.tenants.contains_key(&engine);
+        let is_below =
+            move |it| std::iter::successors(self.parent_of(it), |&it| self.parent_of(it)).any(|it| it == engine);
+        self.tenants.keys().copied().filter(move |&it| is_root || is_below(it))
+    }
+
     pub fn parent_of(&self, engine: EngineId) -> Option<EngineId> {
         self.tenants.get(&engine)?.parent
     }

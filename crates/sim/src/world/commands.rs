@@ -145,8 +145,7 @@ impl World<'_> {
         self.check_clean_up(engine, script)?;
         self.check_alone(engine, script)?;
         if let Some(losses) = &mut self.losses {
-            let engines = std::iter::successors(Some(engine), |&below| self.leases.parent_of(below));
-            losses.check_start(&script.name, engines.collect())?;
+            losses.check_start(&script.name, engine)?;
         }
         self.era.endings += u64::from(script.name.starts_with(CLEAN_UP) && !self.is_orphan(engine));
         let attempts = self.history.entry(script.name.clone()).or_default();
@@ -223,6 +222,7 @@ impl World<'_> {
     fn report(&mut self, engine: EngineId, id: u64, command: &mut Command, event: CommandEvent) {
         command.witness.see_event(&event);
         if event == CommandEvent::Finished(CommandOutcome::Accepted(0)) {
+            self.losses.iter_mut().for_each(|losses| losses.note_success(&command.process.script.name, self.now));
             self.note_witness(&command.process.script.name, std::mem::take(&mut command.witness));
         }
         let goes_on = self.scenario.plant == Some(Plant::EndlessLogs) && matches!(event, CommandEvent::Finished(_));

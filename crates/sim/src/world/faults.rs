@@ -51,8 +51,10 @@ impl World<'_> {
     pub(super) fn note_strike(&mut self, hazard: Hazard, victim: EngineId) {
         self.trace(format_args!("!! {hazard:?} #{victim}"));
         self.count(&format!("struck by {hazard:?}"));
-        if let (Some(losses), Hazard::Kill | Hazard::Wave | Hazard::Vanish) = (&mut self.losses, hazard) {
-            losses.note_kill(victim);
+        if let (Some(losses), Hazard::Kill | Hazard::Wave | Hazard::Vanish | Hazard::RootCrash) =
+            (&mut self.losses, hazard)
+        {
+            losses.note_kill(victim, self.leases.below(victim).collect(), self.now);
         }
         self.record.destruction |= hazard.destroys();
         self.effort.disturbed |= hazard != Hazard::Status;

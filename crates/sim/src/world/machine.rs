@@ -302,10 +302,10 @@ impl World<'_> {
                 pages.into_iter().try_for_each(|page| self.machine(id).spool.drop_page(page))?
             }
             Action::Hash(hashing) => hashing.run(),
-            Action::Exit { orphaned, last_word } if id != self.root => {
+            Action::Exit { orphaned, rests, last_word } if id != self.root => {
                 last_word.into_iter().for_each(|(to, message)| self.send(id, to.id, message));
                 self.count(if orphaned.is_some() { "engines orphaned" } else { "engines ended" });
-                match self.machine(id).runner.filter(|_| orphaned.is_some()) {
+                match self.machine(id).runner.filter(|_| orphaned.is_some() || rests) {
                     Some(runner) => self.orphan_runner(runner, id)?,
                     None => self.remove(id, true),
                 }

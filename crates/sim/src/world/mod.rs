@@ -115,7 +115,7 @@ impl<'a> World<'a> {
             scenario,
             record: Record::default(),
             effort: Effort::default(),
-            losses: scenario.waits_for.map(Losses::new),
+            losses: scenario.waits_for.map(|waits_for| Losses::new(waits_for, scenario.tapes.is_some())),
             weather,
             tracer,
             tally,

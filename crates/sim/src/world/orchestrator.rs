@@ -155,7 +155,12 @@ impl World<'_> {
         dormant.retain(|id| priority > Priority::Ahead && !waking.values().any(|it| it == id));
         let Some(victims) = dormant.get(..lacking) else { return false };
         for id in victims {
-            self.runners.remove(id);
+            let engine =
+                self.runners.remove(id).map(|runner| runner.engine).filter(|it| self.orchestrator.spared.contains(it));
+            let reason = "its place was needed".to_owned();
+            engine
+                .into_iter()
+                .for_each(|engine| self.notify(Notice::Exited { engine, reason: reason.clone(), survivor: None }));
             self.count("dormant runners gave way");
         }
         true

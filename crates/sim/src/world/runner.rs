@@ -121,8 +121,8 @@ impl World<'_> {
     pub(super) fn order_recorder(&mut self, id: RunnerId, command: u64, order: CommandOrder) -> Checked {
         let order = match (order, self.scenario.plant) {
             (CommandOrder::Tape(TapeOrder::Stamp { .. }), Some(Plant::IgnoredStamps)) => return Ok(()),
-            (CommandOrder::Tape(TapeOrder::Begin { token, live_from, .. }), Some(Plant::IgnoredStamps)) => {
-                CommandOrder::Tape(TapeOrder::Begin { token, live_from, basis: [0; 32] })
+            (CommandOrder::Tape(TapeOrder::Begin { token, live_from, copy_rate, .. }), Some(Plant::IgnoredStamps)) => {
+                CommandOrder::Tape(TapeOrder::Begin { token, live_from, copy_rate, basis: [0; 32] })
             }
             (order, _) => order,
         };
@@ -236,6 +236,7 @@ impl World<'_> {
         let runner = &self.runners[&id];
         self.check_thaw(engine, &started, runner.matches[&(engine, runner.ordered)])?;
         self.cue(Cue::Thawed, engine);
+        self.losses.iter_mut().for_each(|losses| losses.note_thaw(&started.script.name, engine, self.now));
         let (now, is_planted) = (self.now, self.scenario.plant == Some(Plant::RestartUnderTape));
         let command = self.machines.get_mut(&engine).and_then(|machine| machine.commands.get_mut(&number));
         let Some(command) = command else {

@@ -26,6 +26,7 @@ mod named_pools;
 mod notice;
 mod only_once;
 mod outgrowing;
+mod outliving;
 mod output_pipes;
 mod places;
 mod queueing;

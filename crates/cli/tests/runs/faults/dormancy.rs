@@ -253,3 +253,27 @@ fn a_cancel_kills_a_command_that_waits_to_be_thawed() {
     folder.ask(&format!("cancel {}", run.state));
     assert_eq!(thaws(&run.ends("cancelled").events), 0);
 }
+
+/// No `repeatable` command is settled.
+#[test]
+#[ignore = "needs root and cgroups"]
+fn finished_results_outlive_their_parent_where_nothing_can_be_frozen() {
+    let folder = Folder::new();
+    let orchestrator = Orchestrator::start(&folder, "mount -t tmpfs none /sys/fs/cgroup");
+    let script = "tally part$N > /dev/null; sleep 0.3; [ $N != 2 ] || hold last; seq 200000";
+    let part = format!(r#"sh("{script}", env: {{ N: "{{n}}" }}, repeatable: true)"#);
+    let parts = format!("range(3) | each(n => {part} on pool(size: 1), width: 1)");
+    let body = format!(r#"{{ {parts} | sh("cat") }} on engine() | write("out")"#);
+    let mut run = folder.start_body(&body, &format!("{OPTIONS} {}", orchestrator.1));
+    run.until_held("last", 1);
+    // Word of it follows the tokens up the tree.
+    run.engine_where("the last part started", |engine| engine.subgraph.contains("[2]"));
+    let parent = run.engine_at(1);
+    run.lose(&parent);
+    run.until_held("last", 2);
+    folder.release("last");
+    assert_eq!(thaws(&run.succeeds().events), 2);
+    assert_eq!(["part0", "part1", "part2"].map(|name| folder.tally(name)), [1, 1, 2]);
+    assert_same(&folder.read("out"), numbered_lines(1..200_001).repeat(3).as_bytes());
+    orchestrator.assert_is_all_that_is_left(&folder);
+}

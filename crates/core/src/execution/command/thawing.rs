@@ -1,11 +1,11 @@
 //! Lets a command be the dormant attempt that an earlier engine left, or else makes sure that that one never thaws.
 
 use super::{Execution, NodeId, STREAMS, Stage};
-use crate::checkpoints::{Cut, Pos, Stamp, Token, without_keys};
+use crate::checkpoints::{Cut, Keepsake, Pos, Stamp, Token, without_keys};
 use crate::execution::{Parent, State};
 use crate::plan::Contents;
 use crate::wire::ToRoot;
-use crate::{CommandOrder, InputStamp, TapeNews, TapeOrder, TokenId};
+use crate::{CommandOrder, InputStamp, Kept, TapeNews, TapeOrder, TokenId};
 use offshoot_graph::{CommandSpec, Piece, Provenance};
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl Execution {
     pub(super) fn plan_thawing(&self, id: NodeId, spec: &CommandSpec) -> Thawing {
         Thawing {
             is_recorded: self.commands.has_recorder() && may_lie_dormant(spec),
-            earlier: self.tokens_in(id).pop().map(Box::new),
+            earlier: self.token_of(id).map(Box::new),
             ..Thawing::default()
         }
     }
@@ -64,8 +64,17 @@ impl Execution {
             let token = self.command(id).thawing.earlier.as_ref().map(|token| token.id);
             let from = |port: usize| self.nodes[id].checkpoints.last().map_or(0, |last| last.outs[port].offset);
             let live_from = self.is_live(id).then(|| std::array::from_fn(from));
-            self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from }));
+            let copy_rate = self.copy_rate.unwrap_or(self.limits.copy_bytes_a_worked_second);
+            let copy_rate = self.placement.may_outlive_parent().then_some(copy_rate);
+            self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from, copy_rate }));
+            self.keep_inputs_to_match(id, true);
         }
+    }
+
+    /// A dormant attempt may prove to differ only at the end of its inputs, which a fresh one then needs from their start.
+    fn keep_inputs_to_match(&mut self, id: NodeId, keeps: bool) {
+        let from = self.command(id).thawing.earlier.as_ref().filter(|_| keeps).map(|_| 0);
+        self.nodes[id].inputs().iter().for_each(|&reader| self.streams.set_rereads_from(reader, from));
     }
 
     /// The tapes of `live` commands would otherwise grow for as long as they run. The root must have accepted the cut:
@@ -114,8 +123,8 @@ impl Execution {
 
     pub fn on_tape_news(&mut self, news: TapeNews) {
         match news {
-            TapeNews::Offered { id, token } => {
-                self.commands.node_of(id).into_iter().for_each(|it| self.offer(it, token))
+            TapeNews::Offered { id, token, kept } => {
+                self.commands.node_of(id).into_iter().for_each(|it| self.offer(it, token, kept))
             }
             TapeNews::Matched { id } => {
                 self.commands.node_of(id).into_iter().for_each(|it| self.command(it).thawing.is_matched = true);
@@ -137,13 +146,14 @@ impl Execution {
         }
     }
 
-    fn offer(&mut self, id: NodeId, token: TokenId) {
+    fn offer(&mut self, id: NodeId, token: TokenId, kept: Kept) {
         let Parent::Guest(guest) = &self.frames[self.top_of(id)].parent else { return };
         let (hand_off_length, awaited) = (without_keys(&guest.place.path).len(), self.body_provenance(id));
         let run = self.command(id);
         let (place, stamp, provenance) = (without_keys(&run.path), run.stamp, run.provenance);
         let awaited = run.thawing.awaited.unwrap_or(awaited);
-        self.pass_token(id, Token { id: token, place, hand_off_length, stamp, provenance, awaited });
+        let token = Token { id: token, place, hand_off_length, stamp, provenance, awaited };
+        self.pass_keepsake(id, Keepsake::Token(token.into(), kept));
     }
 
     /// For a command that could start now. Says whether it must wait for the root.
@@ -171,7 +181,10 @@ impl Execution {
         let run = self.command(id);
         if run.thawing.is_matched && !may_thaw {
             return self.order(id, CommandOrder::Tape(TapeOrder::Discard));
-        } else if run.thawing.is_matched {
+        }
+        self.keep_inputs_to_match(id, false);
+        let run = self.command(id);
+        if run.thawing.is_matched {
             (run.stamp, run.provenance, run.thawing.awaited) = (token.stamp, token.provenance, Some(token.awaited));
         } else if self.nodes[id].step().contents.has(Contents::ONCE) {
             self.command(id).stage = Stage::AwaitingInput;

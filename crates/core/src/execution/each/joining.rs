@@ -2,7 +2,7 @@
 
 use super::lineage::Record;
 use super::remaking::Remaker;
-use super::{Item, Join, Keeper};
+use super::{Item, Join, Keeper, Stitcher};
 use crate::checkpoints::{Checkpoint, End, Pos, Stamp};
 use crate::execution::Execution;
 use crate::execution::{NodeId, Parent, State, provenance};
@@ -170,7 +170,8 @@ impl Execution {
 
     /// Says what the head item's output rests on, which is about to be joined up to `end`.
     pub(super) fn mark_join(&mut self, id: NodeId, port: usize, end: Pos, own: Option<Stamp>) {
-        let (out, stamp) = (self.nodes[id].outs[port], own.unwrap_or(self.each(id).stamp));
+        let stamp = own.unwrap_or_else(|| Stitcher::of(self, id).stamp_for(port, end.mark));
+        let out = self.nodes[id].outs[port];
         self.streams.mark(out, stamp);
         self.streams.set_provenance(out, self.each_provenance(id, end.waited_for()));
     }
@@ -241,6 +242,8 @@ impl Execution {
         let is_firm = self.is_item_firm(id, self.head_item(id));
         let checkpoint = self.head_item(id).done.clone().expect("it is done");
         self.witness_outer(id, &checkpoint);
+        let frame = self.head_item(id).frame;
+        Stitcher::of(self, id).end_item(frame);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
         let each = self.each(id);
         let starts = std::mem::replace(&mut each.head_outs, head_outs);
