@@ -239,7 +239,7 @@ impl Scenario {
             program.reuse();
         }
         let mut dice = Dice::new(seed, "dormancy");
-        let tapes = options.dormancy.then(|| draw_tape_limits(&mut dice, lease));
+        let tapes = options.dormancy.then(|| draw_tape_limits(&mut dice, lease, seed % 8 != 7));
         let is_slowed = options.dormancy && options.program.is_none();
         let extra_work_max =
             if is_slowed { dice.one_of([Duration::ZERO, lease / 10, lease, lease * 4]) } else { Duration::ZERO };
@@ -280,14 +280,14 @@ impl Scenario {
     }
 }
 
-fn draw_tape_limits(dice: &mut Dice, lease: Duration) -> TapeLimits {
+fn draw_tape_limits(dice: &mut Dice, lease: Duration, freezes: bool) -> TapeLimits {
     let mut size = || if dice.percent(15) { dice.magnitude(16..=16 << 10) } else { 1 << 30 };
     TapeLimits {
         allowance_bytes: size(),
         log_bytes_max: 1024,
         bytes_max: size(),
         bytes_a_second: dice.one_of([0, 100, 5_000_000]),
-        offer_after: Some(dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4])),
+        offer_after: Some(dice.one_of([Duration::ZERO, Duration::ZERO, lease / 1000, lease / 4])).filter(|_| freezes),
         log_time: dice.one_of([lease / 100, lease * 2, lease * 2]),
         dormancy: dice.one_of([lease / 2, lease * 3, DORMANCY_MAX, DORMANCY_MAX]),
         result_work_min: dice.one_of([Duration::ZERO, Duration::ZERO, Duration::ZERO, lease / 40]),

@@ -14,6 +14,8 @@ use std::collections::BTreeMap;
 /// This many new tokens are worth a commit before the next beat, which comes after a wait for more.
 const TOKENS_A_COMMIT_MIN: usize = 4;
 const COMMIT_PATIENCE: Time = Time::from_millis(200);
+/// A run that ends sooner after its first result spends no writes on tokens.
+const FIRST_COMMIT_PATIENCE: Time = Time::from_secs(2);
 /// What a token takes on the root, in all. They get this share of the memory for work.
 const TOKEN_BYTES: u64 = 512;
 const MEMORY_SHARE: u64 = 4;
@@ -69,6 +71,8 @@ pub(super) struct Dormancy {
     /// The tokens since the last commit, and when to commit them if that is before the beat.
     new_tokens: usize,
     commit_due: Option<Time>,
+    /// Whether the journal has had any token. Until then, those of results are kept from it.
+    is_journalled: bool,
     /// Until they are released. Any other engine's runner has the engine's own id.
     woken: BTreeMap<EngineId, RunnerId>,
     /// Those that the journal has yet to be told of.
@@ -112,10 +116,11 @@ impl Dormancy {
     /// For a journal that is rewritten.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let seams = (!self.seams.is_empty()).then(|| Entry::Seams(self.seams.under(&[])));
-        self.tokens().cloned().map(Entry::Token).chain(seams)
+        self.tokens().filter(|_| self.is_journalled).cloned().map(Entry::Token).chain(seams)
     }
 
     pub fn replay_token(&mut self, now: Time, token: Token, root: EngineId) {
+        self.is_journalled = true;
         self.add(now, Known { token, kept: Kept::Process, knowers: vec![root] });
     }
 
@@ -231,16 +236,33 @@ impl Coordinator {
         if !self.allows_thaws() || is_crowded && kept != Kept::Process {
             return self.dormancy.retired.push(Known { token, kept, knowers });
         }
+        self.dormancy.add(self.now, Known { token: token.clone(), kept, knowers });
+        if self.dormancy.is_journalled {
+            self.journal_tokens(vec![token]);
+        } else if kept == Kept::Process {
+            self.begin_journalling_tokens();
+        } else {
+            self.dormancy.commit_due.get_or_insert(self.now + FIRST_COMMIT_PATIENCE);
+        }
+    }
+
+    fn begin_journalling_tokens(&mut self) {
+        if !self.dormancy.is_journalled && self.dormancy.token_count > 0 {
+            self.dormancy.is_journalled = true;
+            self.journal_tokens(self.dormancy.tokens().cloned().collect());
+        }
+    }
+
+    fn journal_tokens(&mut self, tokens: Vec<Token>) {
         if !self.dormancy.is_sealed {
             self.seal();
         }
-        self.journal(JournalOrder::Append { record: encode([Entry::Token(token.clone())]) });
-        self.dormancy.unsynced.insert(token.id, None);
-        self.dormancy.add(self.now, Known { token, kept, knowers });
-        self.dormancy.new_tokens += 1;
-        if self.dormancy.new_tokens == TOKENS_A_COMMIT_MIN {
-            self.dormancy.commit_due = Some(self.now + COMMIT_PATIENCE);
+        self.dormancy.unsynced.extend(tokens.iter().map(|token| (token.id, None)));
+        self.dormancy.new_tokens += tokens.len();
+        if self.dormancy.new_tokens >= TOKENS_A_COMMIT_MIN {
+            self.dormancy.commit_due.get_or_insert(self.now + COMMIT_PATIENCE);
         }
+        self.journal(JournalOrder::Append { record: encode(tokens.into_iter().map(Entry::Token)) });
     }
 
     /// What is only appended is lost with the root, if the state is in a bucket.
@@ -267,7 +289,7 @@ impl Coordinator {
         let may_thaw = self.retire_token(token) && self.allows_thaws();
         // A frozen process may hold a lock that the next attempt needs.
         if !self.dormancy.has_tokens(token.runner) && self.is_away(token.runner) {
-            self.discard_runner(token.runner);
+            self.discard_runners(&[token.runner]);
         }
         self.seal();
         self.journal_durably(vec![Entry::Spent(token)], Vec::new(), from, FromRoot::Spent { id, may_thaw });
@@ -279,38 +301,46 @@ impl Coordinator {
         self.dormancy.runners.get(&runner).is_some_and(|it| !it.is_called && !self.members.contains_key(&it.engine))
     }
 
-    fn discard_runner(&mut self, runner: RunnerId) {
-        if self.dormancy.has_tokens(runner) {
+    fn discard_runners(&mut self, runners: &[RunnerId]) {
+        if self.dormancy.is_journalled && runners.iter().any(|&runner| self.dormancy.has_tokens(runner)) {
             self.seal();
         }
-        self.dormancy.retire_runner(runner);
-        self.order_dormancy(DormancyOrder::Discard { runner });
+        for &runner in runners {
+            self.dormancy.retire_runner(runner);
+            self.order_dormancy(DormancyOrder::Discard { runner });
+        }
     }
 
     /// With each beat: gives up the runners that are of no more use, and makes all changes durable.
     pub fn review_tokens(&mut self) {
+        let mut useless = Vec::new();
         for id in Vec::from_iter(self.dormancy.runners.keys().copied()) {
             let is_away = self.is_away(id);
             let runner = self.dormancy.runners.get_mut(&id).expect("it is known");
             if !is_away {
                 runner.seen_at = self.now;
             } else if runner.tokens.is_empty() || runner.seen_at + self.settings.lease + DORMANCY_MAX <= self.now {
-                self.discard_runner(id);
+                useless.push(id);
             }
         }
+        self.discard_runners(&useless);
         self.commit_tokens();
         self.recall_claims();
     }
 
     /// Nothing that has started so far will ever thaw.
     pub(super) fn spend_all_tokens(&mut self) {
-        for runner in Vec::from_iter(self.dormancy.runners.keys().copied()) {
-            if self.is_away(runner) { self.discard_runner(runner) } else { self.dormancy.retire_runner(runner) }
+        let (away, here): (Vec<_>, Vec<_>) = self.dormancy.runners.keys().partition(|&&runner| self.is_away(runner));
+        self.discard_runners(&away);
+        here.into_iter().for_each(|runner| self.dormancy.retire_runner(runner));
+        if !self.dormancy.is_journalled {
+            self.dormancy.retired.clear();
         }
         self.commit_tokens();
     }
 
     fn commit_tokens(&mut self) {
+        self.begin_journalling_tokens();
         (self.dormancy.new_tokens, self.dormancy.commit_due) = (0, None);
         if self.dormancy.unsynced.values().any(Option::is_none) || !self.dormancy.retired.is_empty() {
             let (id, retired) = (self.outbox.new_id(), std::mem::take(&mut self.dormancy.retired));
@@ -353,7 +383,7 @@ impl Coordinator {
         self.dormancy.no_rests_until = self.now + self.settings.lease;
         let resting =
             self.dormancy.runners.iter().filter(|(_, it)| it.is_resting && !it.is_called && !it.owes_a_thaw());
-        Vec::from_iter(resting.map(|(&id, _)| id)).into_iter().for_each(|id| self.discard_runner(id));
+        self.discard_runners(&Vec::from_iter(resting.map(|(&id, _)| id)));
     }
 
     /// A root whose store has stopped answering goes on for a while, and all that it takes meanwhile is lost with it.

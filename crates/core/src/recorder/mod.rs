@@ -207,10 +207,12 @@ impl Recorder {
                 Some((earlier, false)) => self.change(earlier, Tape::discard),
                 None => {}
             }
-            self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec, live_from, copy_rate));
-            self.change(attempt, |tape, _| tape.note_if_started(now));
-            // A later core may want to know.
-            spec.reports_exit = true;
+            if self.limits.offer_after.is_some() || copy_rate.is_some() {
+                self.tapes.insert(attempt, Tape::new(attempt, id, basis, &spec, live_from, copy_rate));
+                self.change(attempt, |tape, _| tape.note_if_started(now));
+                // A later core may want to know.
+                spec.reports_exit = true;
+            }
         }
         spec.shared_tree.iter_mut().for_each(|tree| tree.id += self.base);
         self.actions.push_back(RecorderAction::Order { attempt, order: CommandOrder::Spawn(spec) });

@@ -170,7 +170,9 @@ impl Tape {
                 limits.offer_after.map_or(Time::MAX, |age| at + age)
             }
             (Stage::Delivered { at: Some(at) }, _) => at + limits.log_time,
-            (Stage::Dormant { since } | Stage::Matching { since, .. }, _) if !self.has_finished() => {
+            (Stage::Dormant { since } | Stage::Matching { since, .. }, _)
+                if !self.has_finished() || self.copy_rate.is_none() =>
+            {
                 since + limits.dormancy
             }
             _ => Time::MAX,

@@ -65,7 +65,7 @@ fn kill_parent(run: &mut Scene<'_>) {
 /// The last moment is when the engines that made the results have long been let go.
 fn assert_nothing_finished_runs_again(fault: fn(&mut Scene<'_>)) {
     for shape in shapes() {
-        for moment_ms in [1500, 2500, 3500, 40_000] {
+        for moment_ms in [2600, 3500, 40_000] {
             below_a_parent(&shape).with(lend).with_waits(waits_for).tell_once(|run| {
                 run.keep_running("pack");
                 run.wait_ms(moment_ms);
@@ -104,7 +104,7 @@ fn what_has_followed_a_result_that_is_lost_runs_again_although_its_bytes_are_the
     below_a_parent(&same).with(lend).with_waits(waits_for).tell(|run| {
         run.until(|run| run.place_of("first.0").is_some());
         let holder = run.place_of("first.0").unwrap();
-        run.wait_ms(2500);
+        run.wait_ms(2600);
         kill_root(run);
         run.kill(holder);
         run.finish();

@@ -65,7 +65,9 @@ impl Execution {
             let from = |port: usize| self.nodes[id].checkpoints.last().map_or(0, |last| last.outs[port].offset);
             let live_from = self.is_live(id).then(|| std::array::from_fn(from));
             let copy_rate = self.copy_rate.unwrap_or(self.limits.copy_bytes_a_worked_second);
-            let copy_rate = self.placement.may_outlive_parent().then_some(copy_rate);
+            // Claims wait for the token of a `once` or `live` command, which must therefore expire.
+            let is_kept = self.placement.may_outlive_parent() && !self.nodes[id].step().contents.has(Contents::ONCE);
+            let copy_rate = (is_kept && !self.is_live(id)).then_some(copy_rate);
             self.order(id, CommandOrder::Tape(TapeOrder::Begin { basis, token, live_from, copy_rate }));
             self.keep_inputs_to_match(id, true);
         }
