@@ -51,6 +51,7 @@ pub trait Treatment: Send {
 
     /// Stands in for a step with `length` bytes of data, whole items or part of a body, that it needn't see. They may then
     /// stay on another engine. With `None` it is given them as usual. It is asked only if its [`Reads`] allows.
+    /// [`Skim::Drop`] holds for all the data that follows too, up to the end of the file or of the input.
     fn skim(&mut self, _length: u64) -> Option<Skim> {
         None
     }

@@ -190,6 +190,11 @@ fn remove_least_missed(
     count: usize,
     may_go: impl Fn(&Checkpoint) -> bool,
 ) -> bool {
+    // With no choice there is nothing to weigh, and a step in a crowd comes here with each checkpoint.
+    let mut candidates = (0..oldest).filter(|&at| may_go(&checkpoints[at]));
+    if let (1, only, None) = (count, candidates.next(), candidates.next()) {
+        return only.map(|at| checkpoints.remove(at)).is_some();
+    }
     // A last checkpoint has no distance from the others.
     let newest =
         checkpoints.iter().rfind(|checkpoint| !checkpoint.done).map_or(0, |checkpoint| checkpoint.progress()) as f64;

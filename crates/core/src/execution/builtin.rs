@@ -47,6 +47,8 @@ pub(crate) struct BuiltinRun {
     /// Whether it couldn't checkpoint where the last item ended, so that later checkpoints don't replace the one before
     /// that.
     missed_barrier: bool,
+    /// Whether it dropped the last reference that it came to.
+    is_dropping: bool,
     /// For what the treatment keeps, and of that what it can shed.
     held: Charge,
     sheddable: Charge,
@@ -158,6 +160,7 @@ impl Execution {
             checkpointed_at,
             idle_checkpoint_at: None,
             missed_barrier: false,
+            is_dropping: false,
             held: self.budget.held.charge(0),
             sheddable: self.budget.sheddable.charge(0),
             promised: self.budget.promised.charge(0),
@@ -563,7 +566,9 @@ impl Execution {
         if self.builtin(id).reads.needs_bytes() || !self.streams.may_skim(reader, reading) {
             return false;
         }
-        let Next::Pieces(parts) = self.streams.look(reader, self.batch_bytes(id, room), reading) else { return false };
+        // Each of many filters drops most of a shared stream, and a look at a reference isn't free.
+        let bytes_max = self.batch_bytes(id, room).min(if self.builtin(id).is_dropping { 1 } else { u64::MAX });
+        let Next::Pieces(parts) = self.streams.look(reader, bytes_max, reading) else { return false };
         let (mut at, mut wants) = (from, None);
         for (part, end) in parts.into_iter().take_while(|(part, _)| matches!(part, Part::Far(_))) {
             let treatment = self.builtin(id).treatment.as_mut().expect("it isn't in a job");
@@ -573,6 +578,9 @@ impl Execution {
             }
             let skim = if part.is_parcel() { treatment.skim_files() } else { treatment.skim(end.offset - at.offset) };
             let Some(skim) = skim else { break };
+            let is_dropping = skim == Skim::Drop && !part.is_parcel();
+            let end = if is_dropping { self.streams.end_of_references(reader, end) } else { end };
+            self.builtin(id).is_dropping = is_dropping;
             self.streams.advance(reader, end);
             self.pass_news(id, reader, at);
             if skim == Skim::Pass {
@@ -580,6 +588,9 @@ impl Execution {
                 self.streams.forward(out, at, [(part, end)]);
             }
             at = end;
+            if is_dropping {
+                break;
+            }
         }
         if at != from {
             self.note_moved(id, at.offset - from.offset);

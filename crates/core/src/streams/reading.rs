@@ -31,6 +31,14 @@ impl Stream {
         self.barriers.get(self.barriers.partition_point(|barrier| barrier.offset <= offset)).copied()
     }
 
+    /// The furthest that one look from `offset` may go.
+    fn end_of_look(&self, offset: u64) -> u64 {
+        let stop = self.barrier_after(offset).map_or(u64::MAX, |barrier| barrier.offset);
+        // A new attempt's data is taken apart from what precedes it, so that it is known for news.
+        let fresh_from = self.fresh_from.filter(|&fresh| fresh > offset && self.is_raw());
+        stop.min(self.marks.next_change(offset)).min(self.withheld_from()).min(fresh_from.unwrap_or(u64::MAX))
+    }
+
     pub(super) fn has_barrier_for(&self, reader: &Reader) -> bool {
         let offset = reader.pos.offset;
         reader.barrier < offset && self.barrier_after(offset - 1).is_some_and(|barrier| barrier.offset == offset)
@@ -330,14 +338,26 @@ impl Streams {
         }
     }
 
+    /// For a reader that has just looked at a reference to data, and drops it: where the references that follow it end.
+    pub fn end_of_references(&self, id: ReaderId, first_end: Pos) -> Pos {
+        let reader = &self.readers[id];
+        let stream = &self.streams[reader.stream];
+        let (stop, mut at) = (stream.end_of_look(reader.pos.offset), first_end);
+        let Found::Cells(cells, first) = stream.buffer.find(at.offset) else { return at };
+        for cell in cells.range(first..) {
+            let is_data = matches!(&cell.part, Part::Far(reference) if !reference.is_parcel);
+            if !is_data || cell.start.offset != at.offset || cell.end.offset > stop {
+                break;
+            }
+            at = cell.end;
+        }
+        stream.marks.stamp(at)
+    }
+
     /// What follows `pos` in memory, as far as a barrier or a new stamp. Nothing, if the bytes of a reference must come first.
     fn gather(&mut self, id: StreamId, pos: Pos, bytes_max: u64, reading: Reading) -> Vec<(Part, Pos)> {
         let lends = reading == Reading::Lending && self.may_lend(id);
-        let stop = self.streams[id].barrier_after(pos.offset).map_or(u64::MAX, |barrier| barrier.offset);
-        let stop = stop.min(self.streams[id].marks.next_change(pos.offset)).min(self.streams[id].withheld_from());
-        // A new attempt's data is taken apart from what precedes it, so that it is known for news.
-        let fresh_from = self.streams[id].fresh_from.filter(|&fresh| fresh > pos.offset && self.streams[id].is_raw());
-        let stop = fresh_from.map_or(stop, |fresh| fresh.min(stop));
+        let stop = self.streams[id].end_of_look(pos.offset);
         if let Some(parcel) = lends.then(|| self.pack(id, pos, stop)).flatten() {
             return vec![parcel];
         }
