@@ -5,3 +5,61 @@
 One machine can't run 80 engines whose commands really compute, nor give each a link and a disk of its own. So every figure for uneven work
 so far comes from commands that sleep. At full size, is the time lost to busy machines, to a tail, or to waiting? That takes 80 cores on
 20 machines, and one more for the root.
+
+## The job, and its limit
+
+`bench/scale/main_job.py`: 400 builds of log-normal cost keep 20 GB, and 160 packs each read a few of those files and give 1 GB in all. One
+named pool of 80 slots, and no hints. Every byte was checked. The machines are virtual, with 4 cores each and 8 for the root. They differ by 1.8 times in
+speed, and their traffic goes through tunnels. Builds are optimised, without LTO. Each figure is one run.
+
+**The limit** is the commands' measured processor time over 80 cores, or the longest build and its pack if that is more. It leaves out moving
+the data: 1 GB into each host, or some 3 s of its link.
+
+## The first table, at 3291e3fe
+
+Times are seconds from the start. A machine is done with a phase when its last command there ends. Shares are of the slots' time, up to the 90%.
+
+| Run | Time, limit | Phase | Half, 90%, all done | Computing | Waiting for files, in a slot | Taking in output | Between items | Nothing to do |
+|---|---|---|---|---:|---:|---:|---:|---:|
+| First | 108, 39 | Build | 36, 44, 49 | 66% | 28% | 3% | 4% | |
+| | | Pack | 87, 98, 105 | 22% | 44% | | 8% | 26% |
+| Second, with lengths learnt | 83, 40 | Build | 32, 33, 34 | 88% | 2% | 4% | 7% | |
+| | | Pack | 75, 76, 78 | 28% | 46% | 1% | 11% | 14% |
+| Four products, each under an engine of its own | 81, 36 | Build | 33, 41, 49 | 69% | 29% | 2% | 1% | |
+| | | Pack | 63, 71, 78 | 34% | 34% | 1% | 1% | 31% |
+| A host cut off at 22 s | 120, 42 | Build | 41, 56, 62 | 55% | 9% | 2% | 31% | 1% |
+| | | Pack | 103, 112, 113 | 21% | 43% | | 8% | 29% |
+| 8,000 builds and 3,200 packs, the same work and bytes | Stopped at 280, with 80 packs done | | | | | | | |
+
+Of the hosts' cores, engines took 4 to 8%, sending 1 to 2% and waiting for the disk under 1%. No host sent over 45 MB/s on average. In the pack
+phase the cores were idle for 54 to 68%. Saving took 2 to 7 s after the last command, half of it waiting for the root's disk.
+
+**So the machines mostly wait, and for the root.**
+
+| Cause | How it showed | Done |
+|---|---|---|
+| Spare copies | Each command gave under 5 MB for a second of work, so each was worth [settling](settling.md). With 80 engines, the root took in 11 GB a run and sent 6 back out, since readers then fetch from it. Copies went on after their readers had finished | The rate is shared among the engines. The root now takes in only the outputs |
+| Every pack's `filter` runs on the root, over every reference of every file | No command ran for 13 s between the phases, with the root's one thread full. It took 22 s in a run of 46 s whose commands did next to nothing | A dropped file is passed in one step, with no checkpoints inside it |
+| The same, for each pair of a file and a pack | The run of 11,200 commands has 25 million pairs. Builds ended at 90 a second, and later at 10, where 350 were possible | Not done. The files should be dealt out by their key, once |
+| An item of a lost engine waits for that engine to wake | 20 s beside 70 idle engines, since on a full fleet no new engine comes to end the wait | See [dormancy](dormancy.md) |
+| A pack's files are fetched only once it has its slot, and only after the last build | The rest of "waiting for files" | Not done |
+
+**Why the last were last.** In a first run, they had 4 to 7 times the typical work and started late, often on a slow machine. A second run starts those first, and its
+tail is 2 s. In the run with a loss they were the builds that had waited for the lost host.
+
+## What each change gave
+
+| Change | Measured on | Before | After |
+|---|---|---:|---:|
+| Sharing the rate of spare copies | First run, s | 108 | 88 |
+| | Second run, s | 83 | 77 |
+| Passing over a dropped file, and thinning checkpoints without weighing them when there is no choice | The root's main thread, in CPU-s, for 200 files of 25 MB and 160 packs on one machine | 5.2 | 2.0 |
+
+**The price of the first.** With 80 engines, only output under 0.3 MB for a second of work is copied to the run's state. The rest depends on its holder.
+
+**Wrong guesses.** The copies seemed to be all of it, but without them the second run gained only 7%: the root's link and its thread had been full at the same time.
+The wait after the loss looked like packs holding the slots that the lost builds needed, and the events showed that no pack had one. A rate that rose again as engines
+left would have copied a crowd's whole output at the end of the run. A bucket of bytes for each second wasn't built, since it would spend them on the first items and not on the costliest.
+
+**Found on the way.** The new messages changed the draws of a story in which readers go round frozen suppliers, and it failed. So did 5 of 12 other draws without them:
+an engine that froze before it had told its parent of its line was never reported to the holder. The story now takes all 12.

@@ -70,3 +70,5 @@ of these was built.
 | 971076914 | [tiny-spool-hangs-after-rewind](tiny-spool-hangs-after-rewind.md), fixed |
 | 970051993 | A retry moves to another engine of its pool, where a running command gives way to it and so runs twice. |
 | 970099842 | A retry takes back the output of an `each` with no items, and so restarts the command that reads it. |
+
+Seed 880259 takes over a minute of processor time: a recursion around an `each` on a named pool of one slot. Whether it would end is not known.
