@@ -26,6 +26,7 @@ HOSTS = 6
 ENGINES_A_HOST = 8
 LOAD = 1.25
 TEAMS = {"a": 8, "b": 4, "c": 2, "d": 1}
+WAITS = ["to start", "for a first engine", "for other engines", "to end"]
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,8 @@ class Result:
     items: list[tuple[float, float]]
     """When the work of each began and ended."""
     starts: int
+    waits: list[float]
+    """Where the time beyond its floor went, as in `WAITS`."""
 
 
 def arrivals(length: float) -> list[Arrival]:
@@ -69,16 +72,18 @@ def one_run(trial: Trial, fleet: Cluster, state: Path, arrival: Arrival) -> Resu
     values = [f"items={arrival.items}", f"size={arrival.size}", f"seconds={arrival.seconds}", f"word={word}"]
     options = ["-q", "--no-cache", "--state", str(state), *fleet.flags]
     command = trial.pinned(trial.binary, "run", program_path("peak"), *values, *options)
-    began, variables = time.monotonic(), os.environ | {"OFFSHOOT_TEAM": arrival.team}
+    began, variables = time.time(), os.environ | {"OFFSHOOT_TEAM": arrival.team}
     timeout = trial.settings.timeout
     done = subprocess.run(command, capture_output=True, text=True, check=False, timeout=timeout, env=variables)
-    seconds = time.monotonic() - began
+    seconds = time.time() - began
     require(done.returncode == 0, f"a run failed: {done.stderr[-MESSAGE_CHARACTERS_MAX:]}")
     require(done.stdout.split() == [f"{word}{n}" for n in range(arrival.items)], "a run gave a wrong answer")
     events = [json.loads(line) for line in (state / "events.jsonl").read_text().splitlines()]
     ends = [it["time"] for it in events if it["event"] == "command_finished" and it["outcome"] == "succeeded"]
-    starts = sum(it["event"] == "command_started" for it in events)
-    return Result(seconds, [(end - arrival.seconds, end) for end in ends], starts)
+    starts = [it["time"] for it in events if it["event"] == "command_started"]
+    asked = next(it["time"] for it in events if it["event"] == "engine_requested")
+    waits = [asked - began, starts[0] - asked, ends[-1] - starts[0] - arrival.floor, began + seconds - ends[-1]]
+    return Result(seconds, [(end - arrival.seconds, end) for end in ends], len(starts), waits)
 
 
 def freeze(pid: int, frozen: list[int]) -> None:
@@ -93,7 +98,7 @@ def freeze(pid: int, frozen: list[int]) -> None:
 def measure(trial: Trial, loses_host: bool) -> Samples:
     length = trial.scaled(60, 3)
     plan, frozen = trial.once(arrivals, length), list[int]()
-    hosts = [Machine(f"host-{number}", ()) for number in range(HOSTS)]
+    hosts = [Machine(f"127.0.0.{2 + number}", ()) for number in range(HOSTS)]
     with (
         temporary_folder(trial.fast) as folder,
         cluster(trial, LOOPBACK, hosts, "--engines", str(ENGINES_A_HOST)) as fleet,
@@ -117,7 +122,8 @@ def measure(trial: Trial, loses_host: bool) -> Samples:
     # By the second half there is a backlog.
     first, last = began + length / 2, began + length
     worked = sum(max(0, min(end, last) - max(start, first)) for it in results for start, end in it.items)
-    return {
+    waits = {f"ms {name}": 1000 * median(it.waits[at] for it in results) for at, name in enumerate(WAITS)}
+    return waits | {
         "median time ÷ floor": median(ratios),
         "slowest 1%": ratios[len(ratios) * 99 // 100],
         "% of the fleet in use": 100 * worked / (last - first) / ((HOSTS - loses_host) * ENGINES_A_HOST),
@@ -131,6 +137,7 @@ def row(name: str, about: str, loses_host: bool, middle: float, slowest: float) 
         Figure("slowest 1%", target=slowest),
         rate("% of the fleet in use", None if loses_host else 92),
         Figure("% of commands started again"),
+        *(Figure(f"ms {name}") for name in WAITS),
     ]
     return Row(name, about, partial(measure, loses_host=loses_host), figures)
 

@@ -24,3 +24,7 @@ must know that the wait doesn't depend on the earlier item, and commands may wai
 expected to panic. The same program shows it on real processes, with `--lease 2s`.
 
 [Giving way between items](../giving-way-between-items.md) doesn't touch it. That is between runs, and this is between the items of one pool.
+
+**Thought through since.** Sparing the holder while a command upstream of it works would mend the test. But that command may poll for what the earlier
+item makes, which a run with `width: 1` allows, and the run would then hang where it now only redoes a command. What would do is to freeze the
+holder's command while the earlier item has its slot. Only the end of a lease freezes commands today.

@@ -233,7 +233,10 @@ impl Ready {
             Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
             None => SecretHistory::of_user(&record.id),
         });
+        let turn = briefing.as_ref().and_then(|briefing| briefing.kept_turn.clone());
+        options.timeout = turn.as_ref().and_then(|turn| turn.timeout_left).or(options.timeout);
         let launch = Launch {
+            kept_turn: turn,
             secret_history,
             was_given_login: record.arguments.iter().any(|argument| offshoot_run::secrets::has_login(argument)),
             ended,
@@ -340,7 +343,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
         _ if Ending::last(state).is_some_and(|it| it.refusal == Some(Refusal::Replaced)) => {
             return Err(Error::failed(message));
         }
-        Status::Cancelled if offshoot_run::is_parking() => {
+        Status::Cancelled if outcome.parked.is_some() => {
             return Err(Error { status, text: format!("offshoot: {message}"), coloured: None, refusal: None });
         }
         Status::Cancelled => format!("offshoot: {message}\n"),

@@ -3,7 +3,7 @@
 use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::Durations;
-use crate::execution::{self, Execution, Plans};
+use crate::execution::{self, Execution, OwnSteps, Plans};
 use crate::grace::Grace;
 use crate::placement::Hosts;
 use crate::placement::Remnant;
@@ -106,6 +106,11 @@ impl Engine {
     /// On the root of a run in which a `try` looks for a source, what tells which sinks depend on that.
     pub fn dependence(&self) -> Option<crate::Dependence> {
         crate::Dependence::new(self.coordinator.as_ref()?.plans())
+    }
+
+    /// Lets a root end, with [`Outcome::parked`], while its run only waits. Its service must then start the next one.
+    pub fn allow_parking(&mut self, comeback: Option<crate::Comeback>) {
+        self.coordinator().allow_parking(comeback);
     }
 
     pub fn leases(&self) -> crate::Leases {
@@ -320,6 +325,7 @@ impl Engine {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.follow_saving(self.execution.look_at_stores());
             coordinator.tick();
+            coordinator.look_for_stillness(&OwnSteps::of(&self.execution));
         }
         self.route();
         self.execution.tick();
@@ -359,7 +365,10 @@ impl Engine {
             return true;
         }
         let is_quiet = !self.execution.has_stopped_commands();
-        self.coordinator.as_mut().is_some_and(|it| it.follow_broker() || is_quiet && it.conclude_if_quiet())
+        let own = OwnSteps::of(&self.execution);
+        self.coordinator
+            .as_mut()
+            .is_some_and(|it| it.follow_broker() || is_quiet && it.conclude_if_quiet() || it.park_if_still(&own))
     }
 
     /// Carries what each part has given to the part, or the driver, that it is for.
@@ -393,6 +402,7 @@ impl Engine {
         match (event, &mut self.coordinator) {
             (execution::Event::Ended(outcome), _) => self.end(outcome),
             (execution::Event::Refused(peer, why), _) => self.refuse(peer, why),
+            (execution::Event::Asking, root) => root.iter_mut().for_each(|it| it.watch_for_stillness()),
             (_, None) => unreachable!("only the root has the others"),
             _ if self.life != Life::Running => {}
             (execution::Event::Commit(commit), Some(coordinator)) => {

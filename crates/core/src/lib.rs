@@ -37,7 +37,7 @@ pub use checkpoints::{Digests, checksum};
 pub use engine::{Engine, Run, Secrets, Setup, Succession};
 pub use io::*;
 pub use masking::{MakeMask, Mask};
-pub use offshoot_fleet::EngineId;
+pub use offshoot_fleet::{EngineId, Shortfall};
 pub use placement::{Leases, Renewals};
 pub use plan::Dependence;
 pub use recorder::{Clip, DORMANCY_MAX, Recorder, RecorderAction, TapeLimits};

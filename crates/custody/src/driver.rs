@@ -1,6 +1,6 @@
 //! All that the rules need of a service. Each call waits out an outage of the database or the store.
 
-use crate::{Bucket, Claim, Facts, RootEnd};
+use crate::{Bucket, Claim, Facts, RootEnd, RootEnding};
 use offshoot_core::Outcome;
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
@@ -70,8 +70,8 @@ pub trait Driver {
     async fn refresh(&mut self);
     async fn change(&self, change: Change);
     async fn count_death(&self, how: &str, ending: Option<f64>);
-    /// Frees the run's place until it has an answer, unless a cancel has come first.
-    async fn park(&self, ending: Option<f64>);
+    /// Frees the run's place while it waits, unless a cancel has come first.
+    async fn park(&self, ending: Option<&RootEnding>);
     /// `ending` is the time of the root's that this rests on.
     async fn conclude(&self, outcome: Outcome, ending: Option<f64>);
 

@@ -28,8 +28,9 @@ pub enum Cause {
     FullDisk,
     /// Of the store that holds the state.
     Outage,
-    /// The run had nothing left to do but to wait for one.
-    Approval,
+    /// The run had nothing left to do but to wait, for an approval or an engine.
+    #[serde(rename = "approval")]
+    Parked,
     /// It was to begin the run, but a root of an earlier term, which had stalled, did so first.
     Forestalled,
 }
@@ -130,7 +131,7 @@ pub(crate) enum Verdict {
     /// These cost none.
     Retry,
     AwaitRoom,
-    AwaitApproval,
+    Park,
     Abandon,
 }
 
@@ -154,7 +155,7 @@ pub(crate) fn verdict(claim: &Claim, stop: &Stop, Service { has_replicas, resume
         (_, Some(Cause::Forestalled)) if claim.tenure.is_very_first() => Verdict::End(Status::Invalid, stop.message()),
         _ if claim.is_cancelling => Verdict::WindUp(Status::Cancelled, "it was cancelled".into()),
         (_, Some(Cause::FullDisk)) => Verdict::AwaitRoom,
-        (_, Some(Cause::Approval)) => Verdict::AwaitApproval,
+        (_, Some(Cause::Parked)) => Verdict::Park,
         (_, Some(Cause::Outage)) if status == Some(Status::Invalid) => Verdict::Retry,
         (_, Some(Cause::Forestalled)) => Verdict::Retry,
         _ if stop.is_untried => Verdict::Retry,

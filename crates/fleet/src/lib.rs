@@ -15,7 +15,7 @@ pub use counted::{Counted, looks};
 pub use forecast::{Forecast, forecast};
 pub use messages::{
     Backlog, DORMANCY_MAX, Decision, DormancyOrder, EngineId, Milestone, Notice, Order, Priority, RootName, RunnerId,
-    Want, is_among,
+    Shortfall, Want, is_among,
 };
 pub use past::{Past, blank_items};
 pub use policy::Policy;

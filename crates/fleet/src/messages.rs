@@ -44,6 +44,19 @@ pub struct Want {
     pub dormant: Option<RunnerId>,
 }
 
+/// What a run that has no engine waits for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// The most urgent of those that wait.
+    pub subgraph: String,
+    pub needs: Needs,
+    pub engines: u32,
+    /// The orchestrator's.
+    pub reason: String,
+    pub deadline: std::time::Duration,
+    pub deadline_left: std::time::Duration,
+}
+
 /// How far a command has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Milestone {
@@ -113,6 +126,8 @@ pub enum Notice {
         holders: Option<BTreeSet<EngineId>>,
         /// The wait doesn't count toward the deadline: a pool is giving way to it, or a higher priority of its team has the places.
         is_excused: bool,
+        /// So many runs go first that a run with no engine had better wait without a root.
+        is_far: bool,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused { engine: EngineId, reason: String, permanent: bool },

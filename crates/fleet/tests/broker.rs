@@ -43,7 +43,8 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders: None,
-                is_excused: false
+                is_excused: false,
+                is_far: false
             }),
             []
         );
@@ -302,7 +303,8 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders,
-                is_excused: false
+                is_excused: false,
+                is_far: false
             }),
             []
         );
@@ -350,7 +352,14 @@ fn a_small_step_passes_a_large_one_until_it_has_had_to_give_way() {
     };
     let held_by = |holders: &[u64]| {
         let holders = Some(holders.iter().copied().collect());
-        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders, is_excused: false }
+        Notice::Queued {
+            engine: large,
+            reason: "full".into(),
+            among: Needs::default(),
+            holders,
+            is_excused: false,
+            is_far: false,
+        }
     };
     story.notice(held_by(&[]));
     let engine = story.place(with_cores(1, step(2)));
@@ -387,8 +396,14 @@ fn tags_asked_for(decisions: &[Decision]) -> Vec<(u64, String)> {
 fn a_preference_is_dropped_after_a_refusal_or_a_short_wait_and_is_tried_again_later() {
     let engine = ROOT + 1;
     let refused = Notice::Refused { engine, reason: "no such host".into(), permanent: true };
-    let queued =
-        Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders: None, is_excused: false };
+    let queued = Notice::Queued {
+        engine,
+        reason: "full".into(),
+        among: Needs::default(),
+        holders: None,
+        is_excused: false,
+        is_far: false,
+    };
     for (answer, seconds) in [(refused, 0), (queued, 2)] {
         let mut story = Story::new();
         story.broker.want(story.now, preferring_spot(1));

@@ -47,11 +47,13 @@ pub struct RunNames {
     pub id: String,
     /// Its [`Session`], if that was chosen for it.
     pub root: Option<offshoot_fleet::RootName>,
+    /// As [`Hello::called_for`], with the run's age.
+    pub called: Option<(offshoot_graph::Needs, Duration)>,
 }
 
 impl From<&str> for RunNames {
     fn from(name: &str) -> Self {
-        Self { name: name.to_owned(), id: String::new(), root: None }
+        Self { name: name.to_owned(), id: String::new(), root: None, called: None }
     }
 }
 
@@ -71,7 +73,9 @@ impl Client {
         grace: Duration,
         on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     ) -> io::Result<Self> {
+        let (called_for, age) = run.called.unzip();
         let hello = Hello {
+            called_for,
             version: VERSION.to_owned(),
             protocol: PROTOCOL,
             token: token.to_owned(),
@@ -80,7 +84,7 @@ impl Client {
             run_id: run.id,
             team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
             run_priority: std::env::var(crate::protocol::PRIORITY_VARIABLE).map_or(0, |it| it.parse().unwrap_or(0)),
-            age_ms: 0,
+            age_ms: age.unwrap_or_default().as_millis() as u64,
             first: true,
             grace_ms: (grace + EXIT_TIME_MAX).as_millis() as u64,
             bootstrap: bootstrap.into(),
@@ -200,7 +204,7 @@ impl Task {
         let spared = |(&engine, &(_, machine))| HeldEngine { engine, machine, spared: true, ..Default::default() };
         let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
-        let age_ms = self.born.elapsed().as_millis() as u64;
+        let age_ms = self.hello.age_ms + self.born.elapsed().as_millis() as u64;
         writer.send(&[Hello { engines, age_ms, first: !self.welcomed, ..self.hello.clone() }]).await?;
         self.welcome = reader.welcome().await?;
         _ = self.images.send(Ok(self.welcome.images));
@@ -290,6 +294,7 @@ impl Task {
                             if let Reply::Refused { engine, .. } = &reply {
                                 self.calls.remove(engine);
                             }
+                            self.hello.called_for.take_if(|_| matches!(reply, Reply::Accepted { .. }));
                             self.unquiet.take_if(|_| reply == Reply::Quiet);
                             reply.into_notice().into_iter().for_each(|notice| (self.on_notice)(notice));
                         }

@@ -4,6 +4,7 @@ use crate::backend::hosts::{FromHost, HOST_PING_PERIOD, HOST_SILENCE_MAX, Join, 
 use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report, folder};
 use crate::dialer::Dialer;
+use crate::pace::{Pace, THREADS_FOR_ENGINES, THREADS_FOR_ROOTS};
 use crate::protocol::{PROTOCOL, VERSION};
 use crate::roots::{RootKeeper, RootOffer};
 use crate::tls::HOSTS_NAME;
@@ -132,10 +133,10 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
             }
         };
         match outcome {
-            Ok((reader, writer, address)) => {
+            Ok((reader, writer, address, paces)) => {
                 log!("joined {}", transport::without_key(&agent.options.url));
                 (welcomed, failures, agent.address) = (true, 0, dialer.address().to_owned());
-                if let Err(error) = agent.exchange(reader, writer, address, &mut departures).await {
+                if let Err(error) = agent.exchange(reader, writer, (address, paces), &mut departures).await {
                     log!("lost the orchestrator, and will keep trying: {error}");
                 }
                 continue;
@@ -153,11 +154,11 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
     Ok(())
 }
 
-async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAddr)> {
+async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAddr, bool)> {
     let (mut reader, mut writer, address) = dialer.dial().await?;
     writer.send(&[join]).await?;
-    reader.welcome().await?;
-    Ok((reader, writer, address))
+    let paces = reader.welcome().await?.paces;
+    Ok((reader, writer, address, paces))
 }
 
 struct Agent {
@@ -177,6 +178,8 @@ struct Agent {
     leaving: bool,
     is_drained: bool,
     starts_from: Instant,
+    engine_pace: Pace,
+    root_pace: Pace,
 }
 
 impl Agent {
@@ -242,6 +245,8 @@ impl Agent {
             cores: BTreeMap::new(),
             leaving: false,
             starts_from: Instant::now(),
+            engine_pace: Pace::new(THREADS_FOR_ENGINES),
+            root_pace: Pace::new(THREADS_FOR_ROOTS),
         })
     }
 
@@ -271,7 +276,8 @@ impl Agent {
     fn root_offer(&self, tickets: u64) -> Option<FromHost> {
         let (places, isolates) = (u64::from(self.options.roots?), self.options.isolation.isolate);
         let tickets_max = (tickets + places).saturating_sub(self.roots.len() as u64);
-        Some(FromHost::Roots(RootOffer { places, tickets_max, isolates }))
+        let paced_tickets_max = Some(tickets + self.root_pace.left());
+        Some(FromHost::Roots(RootOffer { places, tickets_max, isolates, paced_tickets_max }))
     }
 
     fn note(&mut self, report: &Report) {
@@ -288,7 +294,7 @@ impl Agent {
         &mut self,
         mut reader: Reader,
         mut writer: Writer,
-        address: IpAddr,
+        (address, paces): (IpAddr, bool),
         departures: &mut Departures,
     ) -> io::Result<()> {
         let listen = (!self.options.dial_out).then(|| self.options.listen.unwrap_or(address));
@@ -297,7 +303,9 @@ impl Agent {
         if self.leaving {
             writer.send(&[FromHost::Leaving]).await?;
         }
-        let mut root_tickets = 0;
+        let (mut root_tickets, mut launches) = (0, 0);
+        let [mut engine_renewals, mut root_renewals] = [&self.engine_pace, &self.root_pace].map(Pace::renewals);
+        engine_renewals.mark_changed();
         writer.send(self.root_offer(root_tickets).as_slice()).await?;
         while !self.is_done() {
             tokio::select! {
@@ -312,12 +320,21 @@ impl Agent {
                     writer.send(&[FromHost::Report(report)]).await?;
                 }
                 Some(_) = self.roots.join_next() => writer.send(self.root_offer(root_tickets).as_slice()).await?,
+                Ok(()) = engine_renewals.changed(), if paces => {
+                    writer.send(&[FromHost::LaunchesMax(launches + self.engine_pace.left())]).await?;
+                }
+                Ok(()) = root_renewals.changed() => writer.send(self.root_offer(root_tickets).as_slice()).await?,
                 order = reader.receive() => {
                     heard = Instant::now();
                     match order? {
-                        ToHost::Launch(launch) => self.launch(*launch, listen),
+                        ToHost::Launch(launch) => {
+                            launches += 1;
+                            self.engine_pace.take(1);
+                            self.launch(*launch, listen);
+                        }
                         ToHost::LaunchRoot(ticket) => {
                             root_tickets += 1;
+                            self.root_pace.take(1);
                             if let Some((keeper, listen)) = self.options.root_keeper.clone().zip(listen) {
                                 self.roots.spawn(keeper.keep(ticket, listen));
                             }

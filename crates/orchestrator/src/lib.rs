@@ -22,6 +22,8 @@ mod host;
 mod leadership;
 mod local;
 mod options;
+pub mod pace;
+pub mod parked;
 pub mod protocol;
 mod releases;
 mod roots;

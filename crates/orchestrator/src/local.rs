@@ -27,7 +27,7 @@ impl Local {
         let (sender, reports) = tokio::sync::mpsc::unbounded_channel();
         let processes =
             Processes::new(options.engine_command.clone(), Default::default(), options.scratch.clone(), None, sender)?;
-        let mut scheduler = Scheduler::new(&options, LocalBackend(processes));
+        let mut scheduler = Scheduler::new(&options, LocalBackend(processes, None));
         let dormitory = Dormitory::on_loopback(&token);
         scheduler.dormitory = Some(dormitory.clone());
         let server = Server::new(scheduler, true);

@@ -80,6 +80,9 @@ pub struct Hello {
     /// No orchestrator has welcomed this session yet, so it has had no engine.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub first: bool,
+    /// The run has waited for this kind without a root, and has yet to get an engine. Its age includes that wait.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub called_for: Option<Needs>,
     /// How long a released engine has to end by itself.
     pub grace_ms: u64,
     /// In base64. It goes into each engine's ticket, and holds the run's keys.
@@ -190,6 +193,9 @@ pub struct Welcome {
     pub shuns: bool,
     pub offers: bool,
     pub quiesces: bool,
+    /// For a host.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub paces: bool,
 }
 
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
@@ -212,6 +218,8 @@ pub enum Reply {
         holders: Option<BTreeSet<EngineId>>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         excused: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        far: bool,
     },
     Refused {
         engine: EngineId,
@@ -263,14 +271,15 @@ impl Reply {
         shuns: false,
         offers: false,
         quiesces: false,
+        paces: false,
     });
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
         use offshoot_fleet::Notice;
         Some(match self {
             Self::Accepted { engine } => Notice::Accepted { engine },
-            Self::Queued { engine, reason, among, holders, excused } => {
-                Notice::Queued { engine, reason, among, holders, is_excused: excused }
+            Self::Queued { engine, reason, among, holders, excused, far } => {
+                Notice::Queued { engine, reason, among, holders, is_excused: excused, is_far: far }
             }
             Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },

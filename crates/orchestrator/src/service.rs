@@ -7,6 +7,7 @@ use crate::backend::process::{LocalBackend, Processes};
 use crate::backend::remote::Remote;
 use crate::backend::{Backend, Report, Reports};
 use crate::leadership::Mandate;
+use crate::pace::{Pace, THREADS_FOR_ENGINES};
 use crate::scheduler::Scheduler;
 use crate::server::monitor::Monitor;
 use crate::server::{Gate, Server};
@@ -249,7 +250,7 @@ impl Service {
         self.url.clone()
     }
 
-    fn local(&self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {
+    fn local(&mut self, options: &ServiceOptions, reports: Reports) -> io::Result<LocalBackend> {
         let owner = Some(format!("orchestrator at {}", self.address));
         let processes = Processes::new(
             options.engine_command.clone(),
@@ -261,7 +262,14 @@ impl Service {
         for (key, record) in processes.adopt() {
             processes.report(Report::Found { key, needs: record.needs });
         }
-        Ok(LocalBackend(processes))
+        let pace = Pace::new(THREADS_FOR_ENGINES);
+        let (mut renewals, reporter) = (pace.renewals(), processes.clone());
+        self.tasks.spawn(async move {
+            while renewals.changed().await.is_ok() {
+                reporter.report(Report::Room);
+            }
+        });
+        Ok(LocalBackend(processes, Some(pace)))
     }
 
     async fn kubernetes(&mut self, options: &ServiceOptions, reports: Reports) -> io::Result<impl Backend + use<>> {

@@ -21,3 +21,11 @@ pub fn now() -> Duration {
     // SAFETY: the call has no arguments and no preconditions.
     Duration::from_millis(unsafe { windows_sys::Win32::System::SystemInformation::GetTickCount64() })
 }
+
+/// The processor time that this thread has had, where that is known finely.
+pub fn thread_time() -> Option<Duration> {
+    #[cfg(unix)]
+    return rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().ok();
+    #[cfg(windows)]
+    None
+}

@@ -34,7 +34,7 @@ pub use access::{
     create_most_open_file, group_without_acl, has_default_acl, have_one_group, have_one_owner, is_user_name,
     pass_access_on, why_irreplaceable,
 };
-pub use clock::now;
+pub use clock::{now, thread_time};
 pub use cloud::is_metadata_address;
 pub use cover::{cover_folder, renew_cover};
 pub use files::{

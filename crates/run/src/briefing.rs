@@ -48,6 +48,8 @@ pub struct Briefing {
     pub exited_roots: Vec<u64>,
     /// The last root's machine may be among these.
     pub silences: Vec<offshoot_custody::Silence>,
+    /// If the last root was parked for an engine.
+    pub kept_turn: Option<KeptTurn>,
     /// If the run's state is in object storage.
     #[serde(rename = "turn")]
     pub term: Option<Term>,
@@ -72,6 +74,15 @@ pub struct Briefing {
     pub spool_max: Option<u64>,
     /// If the run is isolated. It leaves out the run's own folder.
     pub confinement: Option<offshoot_graph::Confinement>,
+}
+
+/// What a run has kept while it waited for an engine without a root.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptTurn {
+    pub comeback: offshoot_core::Comeback,
+    /// Since it was submitted.
+    pub age: std::time::Duration,
+    pub timeout_left: Option<std::time::Duration>,
 }
 
 /// Encrypts or decrypts, with a key that is used for nothing else in that `context`.

@@ -23,10 +23,10 @@ pub mod success;
 pub mod take_overs;
 pub mod term;
 
-pub use briefing::Briefing;
+pub use briefing::{Briefing, KeptTurn};
 pub use error::Error;
 pub use offshoot_custody::{Cause, Refusal};
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
-pub use outcome::{Ending, as_parked, begin_parking, cause_of, is_interrupted, is_parking};
+pub use outcome::{Ending, cause_of, is_interrupted};
 pub use record::Record;
 pub use sources::Sources;

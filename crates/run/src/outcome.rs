@@ -5,7 +5,6 @@ use offshoot_core::{Outcome, Status};
 use offshoot_custody::{Cause, Refusal};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
@@ -35,27 +34,6 @@ fn refusal_in_earlier_words(message: &str) -> Option<Refusal> {
         ("another root has taken over the run", Refusal::Replaced),
     ];
     words.into_iter().find(|(words, _)| message.starts_with(words)).map(|(_, refusal)| refusal)
-}
-
-static IS_PARKING: AtomicBool = AtomicBool::new(false);
-
-/// Says that this root is about to stop itself, for [`Cause::Approval`].
-pub fn begin_parking() {
-    IS_PARKING.store(true, Ordering::SeqCst);
-}
-
-pub fn is_parking() -> bool {
-    IS_PARKING.load(Ordering::SeqCst)
-}
-
-/// Explains a cancel that was this root's own.
-pub fn as_parked(outcome: Outcome) -> Outcome {
-    match outcome.status {
-        Status::Cancelled if is_parking() => {
-            Outcome { message: "the run has given up its engines until it has an answer".into(), ..outcome }
-        }
-        _ => outcome,
-    }
 }
 
 /// What this process has met that explains a failure. `state` is as it was given, and must be a service's.

@@ -4,6 +4,7 @@ use crate::folder::save_private;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use clap::{Args, FromArgMatches};
+use offshoot_orchestrator::parked::ParkedClient;
 use offshoot_orchestrator::{RootClient, Service, ServiceOptions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -53,6 +54,11 @@ impl Engines {
     /// The content of its token's file.
     pub fn token(&self) -> Result<String> {
         std::fs::read_to_string(&self.token_file).map_err(Error::cannot("read the orchestrator's token"))
+    }
+
+    pub fn parked_client(&self) -> Result<ParkedClient> {
+        let token = read_tokens(&self.token_file)?.swap_remove(0);
+        ParkedClient::new(&self.url, token).map_err(|error| Error::Invalid(error.to_string()))
     }
 
     /// Spent on started, unused engines. An orchestrator of its own counts that itself.

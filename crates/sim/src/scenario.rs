@@ -128,6 +128,8 @@ pub struct Options {
     pub has_stalls: bool,
     /// Whether most roots are told which earlier ones have exited, and can ask the orchestrator about their engines.
     pub is_served: bool,
+    /// Whether other runs take every place at times, so that it may be parked.
+    pub meets_crowds: bool,
 }
 
 impl Default for Options {
@@ -145,6 +147,7 @@ impl Default for Options {
             gives_notice: false,
             has_stalls: false,
             is_served: false,
+            meets_crowds: false,
         }
     }
 }
@@ -185,6 +188,8 @@ pub struct Scenario {
     pub gives_notice: bool,
     pub has_stalls: bool,
     pub is_served: bool,
+    /// Whether other runs take every place at times, so that it may be parked.
+    pub meets_crowds: bool,
     /// If engines have recorders, and the share of them that have none all the same.
     pub tapes: Option<TapeLimits>,
     pub unfreezable_percent: u64,
@@ -259,6 +264,7 @@ impl Scenario {
             gives_notice: options.gives_notice,
             has_stalls: options.has_stalls,
             is_served: options.is_served,
+            meets_crowds: options.meets_crowds,
             has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,
@@ -386,6 +392,8 @@ pub struct Weather {
     pub capacity: Option<u64>,
     /// Whether other runs ask for the engines of pools.
     pub has_rivals: bool,
+    /// How often a run that has no engine finds that other runs have taken them all for a while.
+    pub crowd_percent: u64,
     pub spool_bytes: Option<u64>,
     pub attempts: Option<u32>,
     pub deadline: Option<Duration>,
@@ -403,6 +411,9 @@ impl Weather {
     /// `steps` is how long the calm run took.
     pub(crate) fn stormy(scenario: &Scenario, allowed: &BTreeSet<Hazard>, steps: u64) -> Self {
         let mut dice = Dice::new(scenario.seed, "weather");
+        if scenario.meets_crowds && dice.percent(50) {
+            return Self { crowd_percent: 60, ..Self::calm() };
+        }
         let hazards = dice.subset(allowed);
         let strikes = draw_strikes(&mut dice, &hazards, steps);
         // These end many runs early, so they are rare unless little else is allowed.
@@ -420,6 +431,7 @@ impl Weather {
             disk_full_percent: lasts(Hazard::DiskFull, 1..=100).unwrap_or(0),
             capacity,
             has_rivals: capacity.is_some(),
+            crowd_percent: if scenario.meets_crowds && !short_of_engines { 60 } else { 0 },
             spool_bytes: lasts(Hazard::SmallSpool, chunk..=chunk * 200),
             attempts: lasts(Hazard::FewAttempts, 1..=3).map(|attempts| attempts as u32),
             deadline: short_of_engines.then(|| lease * dice.range(4..=10) as u32),

@@ -319,6 +319,12 @@ fn they_hold_when_roots_start_commands_once_earlier_engines_are_quiet() {
 }
 
 #[test]
+fn they_hold_when_runs_are_parked() {
+    let tally = assert_all_pass(0..SEEDS / 10, &Options { meets_crowds: true, ..Options::default() }, "--crowds");
+    assert!(tally.contains_key("runs parked"));
+}
+
+#[test]
 fn a_wrong_word_that_earlier_engines_are_quiet_is_caught() {
     for plant in [Plant::HastyQuiet, Plant::QuietOfLastRoot, Plant::EarlyPulse] {
         let options = Options { dormancy: false, ..served() };

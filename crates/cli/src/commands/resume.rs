@@ -73,7 +73,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .map_err(|error| reject(events_to_end(state, events, &error).as_deref(), true, error))
         .map_err(|error| args.served.reject(state, None, error))
         .map_err(|error| advise(error, state, &args.served))?;
-    conclude(offshoot_run::as_parked(outcome), state, &args.served)
+    conclude(outcome, state, &args.served)
 }
 
 /// How the run has succeeded, if that is known. Whatever keeps this from being read also refuses the `resume`.

@@ -54,7 +54,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
             say!("its reports are in {}", reports.display());
         }
     }
-    conclude(offshoot_run::as_parked(outcome), &state, &args.served)
+    conclude(outcome, &state, &args.served)
 }
 
 fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: Treatments<'_>) -> Result<Prepared> {

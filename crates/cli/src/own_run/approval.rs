@@ -1,6 +1,6 @@
 //! The steps of an `approval`. An answer never changes, so the one that gives it is a source like any file.
 
-use super::{OwnRun, parking};
+use super::OwnRun;
 use offshoot_builtins::own_run::Word;
 use offshoot_graph::Value;
 use offshoot_run::approvals::{Approval, Approvals, Verdict};
@@ -16,8 +16,7 @@ struct Asking {
     run: &'static OwnRun,
     approval: Approval,
     looked_at: Instant,
-    /// `None` once it has given the answer.
-    waiter: Option<parking::Waiter>,
+    has_given_answer: bool,
 }
 
 pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fault> {
@@ -43,24 +42,18 @@ pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fau
         let name = crate::shell_quoted(approval.name.clone());
         say!("the run waits for {approval}. To give it: offshoot submit --approve {run} --approval={name}");
     }
-    Ok(Box::new(Asking {
-        run,
-        approval,
-        looked_at: Instant::now(),
-        waiter: Some(parking::Waiter::new(run, start.name)),
-    }))
+    Ok(Box::new(Asking { run, approval, looked_at: Instant::now(), has_given_answer: false }))
 }
 
 impl Treatment for Asking {
     fn wants(&self) -> Want {
-        if self.waiter.is_some() { Want::Room } else { Want::Nothing }
+        if self.has_given_answer { Want::Nothing } else { Want::Room }
     }
 
     fn step(&mut self, _: Input, out: &mut Output) -> Result<(), Fault> {
         let approval = &mut self.approval;
-        if let Some(answer) = &approval.answer
-            && self.waiter.take_if(|waiter| waiter.try_leave()).is_some()
-        {
+        if let Some(answer) = &approval.answer {
+            self.has_given_answer = true;
             say!("{approval}");
             let word: Word =
                 if answer.verdict == Verdict::Approved { Ok(answer.by.clone()) } else { Err(approval.to_string()) };

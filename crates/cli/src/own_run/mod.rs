@@ -1,7 +1,6 @@
 //! A root's side of `run_url` and `approval`.
 
 mod approval;
-mod parking;
 
 use offshoot_builtins::own_run::{self, OWN_RUN};
 use offshoot_run::Record;

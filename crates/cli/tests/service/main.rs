@@ -15,6 +15,7 @@ mod forgotten;
 mod groups;
 mod hindsight;
 mod interruptions;
+mod lines;
 mod machine;
 mod many_roots;
 mod moving;

@@ -13,6 +13,7 @@ mod losses;
 mod mortality;
 mod once;
 mod orphans;
+mod parking;
 mod reprieves;
 mod requests;
 mod room;
@@ -122,6 +123,7 @@ pub(crate) struct Coordinator {
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
     images: images::Images,
+    parking: parking::Parking,
     dormancy: dormancy::Dormancy,
     ledger: Ledger,
     once: OnceCommands,
@@ -174,6 +176,7 @@ impl Coordinator {
             failure: None,
             orphans: orphans::Orphans::new(run.succession),
             images: images::Images::default(),
+            parking: parking::Parking::default(),
             dormancy: dormancy::Dormancy::default(),
             ledger: Ledger::default(),
             once: OnceCommands::new(&checkpoints),
@@ -228,6 +231,7 @@ impl Coordinator {
             .chain(self.orphans.poll_timeout())
             .chain(self.losses.poll_timeout())
             .chain(self.dormancy.poll_timeout())
+            .chain(self.parking.poll_timeout())
             .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
             .chain(self.failure.as_ref().map(|(_, until)| *until))
             .min()

@@ -13,9 +13,18 @@ pub(super) struct Query {
     pub deadline: Time,
     reports: BTreeMap<EngineId, EngineReport>,
     unanswered: usize,
-    /// The subgraph to move, unless it asks for the status.
-    moving: Option<String>,
+    purpose: Purpose,
 }
+
+enum Purpose {
+    Status,
+    Move(String),
+    /// The root's own look, which answers no request.
+    Parking,
+}
+
+/// The ids of those looks count down from here, and those of requests up from 1.
+const OWN_QUERY: u64 = u64::MAX;
 
 impl Coordinator {
     fn reply(&mut self, id: u64, reply: Reply) {
@@ -28,7 +37,7 @@ impl Coordinator {
             Request::HandOff(_) | Request::Drain(_) if self.is_over() => {
                 self.reply(id, Reply::Refused("the run is ending".into()));
             }
-            Request::Status => self.ask_everyone(id, None),
+            Request::Status => self.ask_everyone(id, Purpose::Status),
             Request::Cancel | Request::CancelMain => {
                 self.reply(id, Reply::Done);
                 self.cancel(request == Request::Cancel);
@@ -36,7 +45,7 @@ impl Coordinator {
             Request::HandOff(_) if self.settings.single => {
                 self.reply(id, Reply::Refused("the run was started with --single, so it has one engine".into()));
             }
-            Request::HandOff(name) => self.ask_everyone(id, Some(name)),
+            Request::HandOff(name) => self.ask_everyone(id, Purpose::Move(name)),
             Request::Drain(engine) if engine == self.outbox.me.id => {
                 self.reply(id, Reply::Refused("the root can't be drained: stop the run and resume it instead".into()));
             }
@@ -53,8 +62,16 @@ impl Coordinator {
         }
     }
 
-    fn ask_everyone(&mut self, query: u64, moving: Option<String>) {
-        let question = moving.clone().map_or(FromRoot::Report { query }, |name| FromRoot::Move { query, name });
+    pub(super) fn ask_for_stillness(&mut self) {
+        let query = OWN_QUERY - self.outbox.new_id();
+        self.ask_everyone(query, Purpose::Parking);
+    }
+
+    fn ask_everyone(&mut self, query: u64, purpose: Purpose) {
+        let question = match &purpose {
+            Purpose::Move(name) => FromRoot::Move { query, name: name.clone() },
+            Purpose::Status | Purpose::Parking => FromRoot::Report { query },
+        };
         let deadline = self.now + QUERY_PATIENCE;
         let reports = self.members.iter().map(|(&engine, member)| {
             let (parent, depth, pid, parts) = (member.parent, member.depth, member.pid, Vec::new());
@@ -76,7 +93,7 @@ impl Coordinator {
             )
         });
         self.queries
-            .insert(query, Query { deadline, reports: reports.collect(), unanswered: self.members.len(), moving });
+            .insert(query, Query { deadline, reports: reports.collect(), unanswered: self.members.len(), purpose });
         let peers: Vec<Peer> = self.members.values().map(|member| member.peer).collect();
         peers.into_iter().for_each(|peer| self.tell(peer, question.clone()));
     }
@@ -103,7 +120,8 @@ impl Coordinator {
     pub(super) fn on_moving(&mut self, from: EngineId, id: u64, found: bool) {
         if !found {
             self.on_report(from, id, (0, 0), false, Vec::new());
-        } else if self.queries.remove(&id).is_some() {
+        } else if self.queries.get(&id).is_some_and(|query| !matches!(query.purpose, Purpose::Parking)) {
+            self.queries.remove(&id);
             self.reply(id, Reply::Done);
         }
     }
@@ -115,8 +133,12 @@ impl Coordinator {
 
     fn answer_query(&mut self, id: u64) {
         let query = self.queries.remove(&id).expect("the query exists");
-        if let Some(name) = query.moving {
-            return self.reply(id, Reply::Refused(format!("no running subgraph is called `{name}`")));
+        match query.purpose {
+            Purpose::Move(name) => {
+                return self.reply(id, Reply::Refused(format!("no running subgraph is called `{name}`")));
+            }
+            Purpose::Parking => return self.parking.take_reports(query.reports.into_values().collect()),
+            Purpose::Status => {}
         }
         let reasons: BTreeMap<&str, String> =
             self.broker.waiting().map(|(want, why)| (&want.subgraph[..], why)).collect();

@@ -109,6 +109,9 @@ impl Coordinator {
         if let Notice::Queued { .. } | Notice::GiveWay { .. } = notice {
             self.end_rests();
         }
+        if matches!(notice, Notice::Queued { is_far: true, .. }) {
+            self.watch_for_stillness();
+        }
         let is_news = matches!(notice, Notice::Queued { .. }) && !self.lacks_gpus;
         self.broker.notice(self.now, notice);
         if is_news {
@@ -215,11 +218,12 @@ impl Coordinator {
     }
 
     fn assign(&mut self, id: u64, engine: EngineId) {
-        let Some((parent, want, _)) = self.wanters.remove(&id) else {
+        let Some((parent, want, subgraph)) = self.wanters.remove(&id) else {
             self.note_if_probe(id);
             return self.release_engine(engine, false);
         };
         self.wants.remove(&(parent, want));
+        self.parking.note_served(&subgraph);
         self.stop_granting(engine);
         self.leases.place(engine, Some(parent).filter(|&parent| parent != self.outbox.me.id));
         let owner = self.members.get_mut(&parent).expect("a want goes with its parent");

@@ -68,6 +68,10 @@ impl BuiltinRun {
         self.job.is_some()
     }
 
+    pub(super) fn has_started(&self) -> bool {
+        self.started
+    }
+
     /// The input without which it can't go on.
     pub(super) fn awaited_input(&self) -> Option<usize> {
         if let Want::Input(port) = self.treatment.as_ref()?.wants() { Some(port) } else { None }
@@ -121,6 +125,7 @@ impl Execution {
             args[0] = Value::string(self.secrets.masked(args[0].to_text()));
         } else if name == Hidden::Approval.name() {
             args[1] = Value::string(self.secrets.masked(args[1].to_text()));
+            self.events.push_back(super::Event::Asking);
         }
         let is_web = || matches!(Location::parse(args[0].as_bytes()), Ok(Location::Web(_)));
         if name == "read_secret_url" || (name == "read" && is_web()) {

@@ -55,6 +55,7 @@ mod stalls;
 mod stamping;
 mod status;
 mod step_ids;
+mod stillness;
 mod tokens;
 mod trimming;
 mod turns;
@@ -66,6 +67,7 @@ mod winding_up;
 pub(crate) use trimming::Trimming;
 
 pub(crate) use saving::Storing;
+pub(crate) use stillness::OwnSteps;
 
 use crate::budget::Budget;
 use crate::checkpoints::{CheckpointStore, Keepsake, Path, Tokens, Update};
@@ -106,6 +108,8 @@ pub(crate) enum Event {
     Commit(Commit),
     /// Root only: for the journal.
     Keepsake(Keepsake),
+    /// Root only: a step asks for an approval.
+    Asking,
     /// Root only: a rollback has reached below what this sink has acknowledged.
     Contradicted {
         sink: String,

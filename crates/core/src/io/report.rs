@@ -180,6 +180,24 @@ pub struct Outcome {
     /// Whether `finally` may have undone a step that a command waits for. `resume` wouldn't repeat that step.
     #[serde(default)]
     pub may_be_undone: bool,
+    /// The root has cancelled itself, since the run only waits.
+    #[serde(default)]
+    pub parked: Option<Box<Parked>>,
+}
+
+/// What a run waits for without a root, besides any approvals.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parked {
+    pub shortfall: Option<offshoot_fleet::Shortfall>,
+    pub timeout_left: Option<std::time::Duration>,
+}
+
+/// What a root is told if the last one was parked for an engine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comeback {
+    pub subgraph: String,
+    pub needs: offshoot_graph::Needs,
+    pub deadline_left: std::time::Duration,
 }
 
 impl Outcome {
@@ -194,6 +212,7 @@ impl Outcome {
             bytes_redone,
             recurs,
             may_be_undone,
+            parked: None,
         }
     }
 

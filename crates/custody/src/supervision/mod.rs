@@ -121,7 +121,7 @@ impl<D: Driver> Supervision<D> {
                     return self.finish(Status::Failed, crate::TAKEN_OVER.into(), stop.time()).await;
                 }
                 // The next look at the row ends this term, unless a cancel has come first.
-                Verdict::AwaitApproval => self.driver.park(stop.time()).await,
+                Verdict::Park => self.driver.park(stop.ending.as_ref()).await,
                 Verdict::Abandon => self.driver.change(Change::Abandon).await,
                 Verdict::Mourn => self.mourn(&stop).await,
                 Verdict::Retry if stop.cause.is_some() => self.driver.pause(RETRY_PAUSE).await,

@@ -24,7 +24,7 @@ impl Interruption {
     pub fn judge(&self, main: &Outcome) -> bool {
         let cause = self.state.as_ref().and_then(|state| match main.status {
             _ if self.reception.is_cancelled_by_service() => None,
-            Status::Cancelled if offshoot_run::is_parking() => Some(Cause::Approval),
+            Status::Cancelled if main.parked.is_some() => Some(Cause::Parked),
             Status::Cancelled => Some(Cause::Stopped),
             _ => offshoot_run::cause_of(main, state),
         });

@@ -138,7 +138,8 @@ impl Live {
             umask: launch.umask,
             confinement: offshoot_storage::confinement::current().cloned(),
         };
-        let names = RunNames { name, id: launch.id.clone(), root: launch.root_name };
+        let called = launch.kept_turn.as_ref().map(|turn| (turn.comeback.needs.clone(), turn.age));
+        let names = RunNames { name, id: launch.id.clone(), root: launch.root_name, called };
         crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&store_base), root.store());
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;
@@ -217,7 +218,10 @@ impl Live {
                 machine: lookout.machine(),
             }),
         };
-        let core = Engine::root(setup, run, offshoot_os::now())?;
+        let mut core = Engine::root(setup, run, offshoot_os::now())?;
+        if may_be_resumed {
+            core.allow_parking(launch.kept_turn.map(|turn| turn.comeback));
+        }
         if let Some(silence) = launch.silences.iter().find(|it| Some(it.last.machine) == core.last_roots_machine()) {
             ownership.tell_of_silence(runtime, &lookout, *silence);
         }

@@ -162,6 +162,7 @@ pub struct Launch {
     pub root_name: Option<u64>,
     pub exited_roots: Vec<u64>,
     pub silences: Vec<offshoot_run::pulses::Silence>,
+    pub kept_turn: Option<offshoot_run::KeptTurn>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
     /// Its caller can act on [`Finish::Return`].

@@ -31,8 +31,9 @@ impl Broker {
     /// Ends one want that is past hope, if there is any.
     pub(super) fn fail_one(&mut self) -> bool {
         let is_excused = |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| shortage.is_excused);
-        for needs in Vec::from_iter(self.allocations.queued_kinds().filter(is_excused)) {
-            self.stock.kind(needs).excused_at = self.now;
+        for needs in Vec::from_iter(self.allocations.queued_kinds().filter(is_excused).cloned()) {
+            self.stock.kind(&needs).excused_at = self.now;
+            self.end_carried_wait(&needs);
         }
         let Some((due, id)) = self.allocations.queued_kinds().filter_map(|needs| self.first_due(needs)).min() else {
             return false;
@@ -85,16 +86,20 @@ impl Broker {
         self.stock.kinds.get(needs).is_some_and(|kind| kind.hopeless && kind.unused() == 0)
     }
 
-    fn first_due(&self, needs: &Needs) -> Option<(Duration, AllocationId)> {
+    pub(super) fn first_due(&self, needs: &Needs) -> Option<(Duration, AllocationId)> {
         let (queue, kind) = (self.allocations.queue(needs), self.stock.kinds.get(needs)?);
         if self.is_hopeless(needs) {
             return queue.essential.first().or(queue.required.first()).map(|(_, id)| (Duration::ZERO, *id));
         }
-        let due = |from: Duration| {
-            move |&(since, id): &(Duration, AllocationId)| (since.max(from).saturating_add(self.policy.deadline), id)
+        let due = |from: Duration, deadline: Duration| {
+            move |&(since, id): &(Duration, AllocationId)| (since.max(from).saturating_add(deadline), id)
         };
-        let later = queue.required.first().filter(|_| !self.is_turn_coming(needs)).map(due(kind.served_at));
-        queue.essential.first().map(due(kind.excused_at)).into_iter().chain(later).min()
+        let later = queue
+            .required
+            .first()
+            .filter(|_| !self.is_turn_coming(needs))
+            .map(due(kind.served_at, self.policy.deadline));
+        queue.essential.first().map(due(kind.excused_at, self.deadline_for(needs))).into_iter().chain(later).min()
     }
 
     /// Later items wait their turn for a place, since the earlier ones have a deadline. But those may have their engines,

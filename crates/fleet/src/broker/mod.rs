@@ -12,6 +12,7 @@ mod deadline;
 mod giving_way;
 mod jam;
 mod pace;
+mod parking;
 mod preferring;
 mod scarcity;
 mod schedule;
@@ -52,6 +53,8 @@ pub struct Broker {
     quiet_time: Duration,
     /// When a sound engine last lost its lease.
     overloaded_at: Option<Duration>,
+    /// As in [`Self::carry_wait_over`].
+    carried_wait: Option<(Needs, Duration)>,
     clock: Clock,
     now: Duration,
     /// Whether anything has happened since the last plan.
@@ -76,6 +79,7 @@ impl Broker {
             root_worked_at: Duration::ZERO,
             quiet_time,
             overloaded_at: None,
+            carried_wait: None,
             clock: Clock::default(),
             now: Duration::ZERO,
             stale: false,
@@ -253,8 +257,8 @@ impl Broker {
                 self.on_runner_gone(engine);
             }
             Notice::Accepted { engine } => self.accepted(engine),
-            Notice::Queued { engine, reason, among, holders, is_excused } => {
-                self.queued(engine, Shortage { reason, among, holders, is_excused })
+            Notice::Queued { engine, reason, among, holders, is_excused, is_far } => {
+                self.queued(engine, Shortage { reason, among, holders, is_excused, is_far })
             }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
             Notice::Exited { engine, reason, .. } => match self.stock.get(engine).map(|record| record.stage) {
@@ -354,12 +358,10 @@ impl Broker {
         self.allocations.queued_kinds().filter_map(unmet).take(UNMET_KINDS_MAX).collect()
     }
 
-    pub const HELD_BACK: &str = "it will get one when its inputs are about to come";
-
     /// Each want that has no engine yet, and why.
     pub fn waiting(&self) -> impl Iterator<Item = (&Want, String)> {
         let held = self.schedule.later.values().flat_map(|later| later.held.values());
-        let held = held.map(|want| (want, Self::HELD_BACK.to_owned()));
+        let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
         let waking =
             self.waking.held_wants().map(|want| (want, "it waits for the machine that has its commands".to_owned()));
         self.allocations
@@ -404,6 +406,7 @@ impl Broker {
         if self.shortage(&needs).is_none() {
             self.stock.kind(&needs).excused_at = self.now;
         }
+        self.end_carried_wait(&needs);
         self.stock.advance(self.now, engine, Stage::Working);
         self.stock.decisions.push_back(Decision::Assign { want, engine });
         self.offer_if_optional(engine);

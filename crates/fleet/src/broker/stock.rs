@@ -54,6 +54,7 @@ pub(super) struct Shortage {
     /// As in [`crate::Notice::Queued`].
     pub holders: Option<BTreeSet<EngineId>>,
     pub is_excused: bool,
+    pub is_far: bool,
 }
 
 impl Shortage {

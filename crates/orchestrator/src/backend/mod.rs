@@ -120,6 +120,10 @@ pub enum Placement {
         reason: String,
         among: Needs,
     },
+    /// There is room, but no processor time for one more just now. [`Report::Room`] follows.
+    Busy {
+        reason: String,
+    },
     Refused {
         reason: String,
         permanent: bool,
@@ -151,6 +155,19 @@ pub trait Backend {
 
     /// The engines of which any one's end would make room for `needs`, if it lacks that and places differ.
     fn each_would_make_room(&self, _needs: &Needs) -> Option<BTreeSet<Key>> {
+        None
+    }
+
+    /// Its run can give the engine back between items.
+    fn note_offer(&mut self, _key: Key) {}
+
+    /// The offered engines that would together make room for `needs`, where that is kept for it.
+    fn offers_in_kept_room(&self, _needs: &Needs) -> Option<BTreeSet<Key>> {
+        None
+    }
+
+    /// How many more such engines would fit, if that is known. It may stop counting at `enough`.
+    fn room_for(&self, _needs: &Needs, _enough: usize) -> Option<usize> {
         None
     }
 
@@ -187,6 +204,18 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         (**self).each_would_make_room(needs)
+    }
+
+    fn note_offer(&mut self, key: Key) {
+        (**self).note_offer(key);
+    }
+
+    fn offers_in_kept_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        (**self).offers_in_kept_room(needs)
+    }
+
+    fn room_for(&self, needs: &Needs, enough: usize) -> Option<usize> {
+        (**self).room_for(needs, enough)
     }
 
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {

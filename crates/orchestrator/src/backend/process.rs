@@ -329,7 +329,7 @@ impl Shared {
 }
 
 /// Grants any requirements but another processor, for which a build here would give the wrong files.
-pub(crate) struct LocalBackend(pub Processes);
+pub(crate) struct LocalBackend(pub Processes, pub Option<crate::pace::Pace>);
 
 impl Backend for LocalBackend {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
@@ -344,6 +344,10 @@ impl Backend for LocalBackend {
                 format!("the run is Offshoot {run}, but the orchestrator is Offshoot {own}, and --releases lacks it");
             return Placement::Refused { reason, permanent: true };
         }
+        if self.1.as_ref().is_some_and(|pace| pace.left() == 0) {
+            return Placement::Busy { reason: "the orchestrator's machine is short of processor time".into() };
+        }
+        self.1.iter().for_each(|pace| pace.take(1));
         self.0.launch(
             launch.clone(),
             Place {

@@ -10,6 +10,9 @@ pub(crate) struct RootOffer {
     /// The tickets that it has had on this connection, and its free places. So those on their way count too.
     pub tickets_max: u64,
     pub isolates: bool,
+    /// The same as `tickets_max`, by the processor time that it can spare.
+    #[serde(default)]
+    pub paced_tickets_max: Option<u64>,
 }
 
 #[derive(Default)]
@@ -21,6 +24,11 @@ pub(crate) struct RootPlaces {
 impl RootPlaces {
     pub fn free(&self) -> u64 {
         self.offer.tickets_max.saturating_sub(self.tickets).min(self.offer.places).min(u32::MAX.into())
+    }
+
+    /// Those of its free places that may be filled now.
+    pub fn open(&self) -> u64 {
+        if self.offer.paced_tickets_max.is_some_and(|most| most <= self.tickets) { 0 } else { self.free() }
     }
 
     /// A root that isn't isolated would open a host that isolates, and an agent might drop what a later release tells it.

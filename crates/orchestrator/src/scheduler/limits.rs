@@ -40,6 +40,11 @@ impl Limits {
         })
     }
 
+    pub fn room_for(&self, needs: &Needs) -> usize {
+        let quotas = self.quotas.iter().filter(|(quota, _)| is_among(needs, &quota.among));
+        quotas.map(|(quota, used)| quota.engines.saturating_sub(*used) as usize).min().unwrap_or(usize::MAX)
+    }
+
     pub fn take(&mut self, needs: &Needs) {
         self.counts(needs).for_each(|used| *used += 1);
     }

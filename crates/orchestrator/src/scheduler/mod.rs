@@ -1,12 +1,15 @@
 //! Decides whose engine starts next. It has no I/O or clock of its own.
 //!
-//! Essential requests go first. Among requests that are as urgent, the team that holds the fewest engines is served
+//! Essential requests go first. Among requests that are as urgent, a team with less than an equal share is served
 //! ([`teams`]). Within it, essential ones go to the oldest run, so that it can gather what it needs to finish, and others
-//! by priority, to the shorter run, and to the one that holds the fewest engines. [`sharing`] has pools free places between
+//! by priority, to the shorter run, and to the one that holds the fewest engines. [`headroom`] keeps a few places for short
+//! runs, and [`admission`] has the back of a queue wait without roots. [`sharing`] has pools free places between
 //! items, and [`reclaim`] takes engines back from runs that are in each other's way.
 
+mod admission;
 mod blocked;
 mod dormancy;
+mod headroom;
 mod limits;
 mod quiet;
 mod reclaim;
@@ -18,7 +21,7 @@ mod teams;
 use crate::backend::{Backend, Key, Launch, Placement, Report};
 use crate::protocol::{HeldEngine, Reply, Request, Session, VERSION};
 use crate::{Desk, Dormitory, LocalOptions, Posting};
-use blocked::Blockage;
+use blocked::{Blockage, Obstacle};
 use dormancy::Dormancy;
 use limits::Limits;
 use offshoot_fleet::{EngineId, Priority};
@@ -63,6 +66,7 @@ pub struct Scheduler<B> {
     pub gathering_time: Duration,
     /// Without one, no engine lies dormant.
     pub dormitory: Option<Dormitory>,
+    admission: admission::Admission,
     dormancy: Dormancy,
     sharing: sharing::Sharing,
     inquiries: quiet::Inquiries,
@@ -103,6 +107,12 @@ struct Queue {
     granted_at: Duration,
 }
 
+impl Queue {
+    fn is_blocked_by(&self, obstacle: Obstacle) -> bool {
+        self.blocked_by.as_ref().is_some_and(|blockage| blockage.obstacle == obstacle)
+    }
+}
+
 impl<B: Backend> Scheduler<B> {
     pub fn new(options: &LocalOptions, backend: B) -> Self {
         Self {
@@ -110,6 +120,7 @@ impl<B: Backend> Scheduler<B> {
             reap_after: REAP_AFTER,
             gathering_time: Duration::ZERO,
             dormitory: None,
+            admission: admission::Admission::default(),
             dormancy: Dormancy::default(),
             sharing: sharing::Sharing::default(),
             inquiries: quiet::Inquiries::default(),
@@ -154,8 +165,9 @@ impl<B: Backend> Scheduler<B> {
     /// The engines that runs wait for, and that aren't on their way.
     pub fn unmet(&self) -> BTreeMap<Needs, u64> {
         let mut unmet = BTreeMap::new();
-        for (needs, count) in self.runs.values().flat_map(|run| &run.unmet) {
-            *unmet.entry(needs.clone()).or_default() += u64::from(*count);
+        let with_roots = self.runs.values().flat_map(|run| &run.unmet).map(|(needs, count)| (needs, u64::from(*count)));
+        for (needs, count) in with_roots.chain(self.admission.unmet()) {
+            *unmet.entry(needs.clone()).or_default() += count;
         }
         unmet
     }
@@ -228,7 +240,9 @@ impl<B: Backend> Scheduler<B> {
                 let is_found = machine.is_some_and(|machine| self.adopt(key, machine, &needs));
                 self.hold(key, Engine::new(needs, is_found));
             }
-            self.engine(key).into_iter().for_each(|held| held.is_offered = offered);
+            if offered {
+                self.note_offer(key);
+            }
             self.stock.promise_again(key);
             match self.engine(key) {
                 Some(Engine { confirmed: true, .. }) => self.reply(session, Reply::Accepted { engine }),
@@ -270,6 +284,7 @@ impl<B: Backend> Scheduler<B> {
     pub fn disconnect(&mut self, now: Duration, session: Session) {
         self.edit(session, Run::clear_waiting);
         self.inquiries.withdraw(session);
+        self.admission.note_gone(session);
         self.dormancy.calls.retain(|call, _| call.session != session);
         if let Some(run) = self.runs.get_mut(&session).filter(|run| run.absent_since.is_none()) {
             run.absent_since = Some(now);
@@ -321,10 +336,7 @@ impl<B: Backend> Scheduler<B> {
                 let key = Key { session, engine };
                 self.backend.shun(session, self.stock.machine_of(key).unwrap_or(key));
             }
-            Request::Offer { engine } => {
-                self.engine(Key { session, engine }).into_iter().for_each(|held| held.is_offered = true);
-                self.sharing.note_change();
-            }
+            Request::Offer { engine } => self.note_offer(Key { session, engine }),
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
             Request::Spare { engine } => self.spare(now, Key { session, engine }),
             Request::Wake { engine, runner } => {
@@ -406,10 +418,13 @@ impl<B: Backend> Scheduler<B> {
         }
         self.end_overdue_runners(now);
         self.review_inquiries();
+        self.admission.review(now);
         self.hear_stock(now);
         let is_review_due = !self.queues.is_empty() && self.review_at <= now;
         if is_review_due {
             self.review_lengths(now);
+            // Time alone ends that.
+            self.changed |= self.queues.values().any(|queue| queue.is_blocked_by(Obstacle::Headroom));
         }
         if self.changed && self.limits.next_start() <= now {
             self.dispatch(now);
@@ -522,6 +537,10 @@ impl<B: Backend> Scheduler<B> {
             gpu_sharers: Vec::new(),
             program,
         };
+        if self.is_kept_for_short_runs(rank, needs) {
+            self.block(needs, headroom::REASON.to_owned(), Needs::default(), Obstacle::Headroom);
+            return false;
+        }
         let placement = match self.limits.full(needs, |among| self.stock.places_among(among)) {
             _ if may_be_blank && self.stock.take(key, needs) => Placement::Started,
             Some(full) => full,
@@ -537,12 +556,19 @@ impl<B: Backend> Scheduler<B> {
                 return false;
             }
             Placement::Full { reason, among } => {
-                self.block(needs, reason, among);
+                self.block(needs, reason, among, Obstacle::Engines);
+                return false;
+            }
+            Placement::Busy { reason } => {
+                self.block(needs, reason, Needs::default(), Obstacle::Processors);
                 return false;
             }
             Placement::Started => {
                 self.limits.note_start(now);
                 self.grants += 1;
+                if let Some(run) = self.runs.get(&key.session).filter(|run| run.is_without_engines()) {
+                    self.admission.note_served(now, key.session, run, needs);
+                }
                 let team = self.runs[&key.session].team.clone();
                 self.teams.entry(team).and_modify(|team| team.share.last_grant = self.grants);
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
@@ -564,6 +590,8 @@ impl<B: Backend> Scheduler<B> {
             engine.confirmed = true;
             if engine.stopping {
                 self.stop(key, false);
+            } else if engine.is_offered {
+                self.note_offer(key);
             }
             return;
         }
@@ -616,6 +644,7 @@ impl<B: Backend> Scheduler<B> {
 
     fn close_but(&mut self, now: Duration, session: Session, at_once: bool, is_kept: fn(&Dormancy, &Key) -> bool) {
         self.pass_turn(now, session);
+        self.admission.note_gone(session);
         self.dormancy.calls.retain(|call, _| call.session != session);
         let engines = self.edit(session, |run| {
             run.closed = true;
@@ -652,6 +681,7 @@ impl<B: Backend> Scheduler<B> {
         }
         run.count_engine_time(self.stock.now);
         let outcome = change(run);
+        run.length = run.length_at(self.stock.now);
         let team = self.teams.entry(run.team.clone()).or_default();
         team.share.held += run.engines.len();
         for (needs, rank) in run.ranks(session) {

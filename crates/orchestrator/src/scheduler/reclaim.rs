@@ -1,6 +1,6 @@
 //! Asks runs to give engines back. The runs choose which, since only they know what each is doing.
 
-use super::{Run, Scheduler};
+use super::{Obstacle, Run, Scheduler};
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::{EngineId, Priority};
@@ -27,7 +27,11 @@ impl<B: Backend> Scheduler<B> {
             // Only the most senior run, of whichever team, can have stuck ones give way.
             let first = *queue.teams.values().filter_map(|ranks| ranks.first()).min()?;
             let rank = if first.priority.0 == Priority::Essential { first } else { self.next_in_line(needs)?.rank };
-            Some((rank, &queue.blocked_by.as_ref()?.among, queue.granted_at))
+            Some((
+                rank,
+                &queue.blocked_by.as_ref().filter(|it| it.obstacle != Obstacle::Processors)?.among,
+                queue.granted_at,
+            ))
         });
         let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();
         heads.sort();

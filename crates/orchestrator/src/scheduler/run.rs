@@ -15,6 +15,8 @@ use std::time::Duration;
 const SHORTEST: Duration = Duration::from_secs(16);
 const LENGTH_FACTOR: u32 = 4;
 const LENGTH_MAX: u32 = 5;
+/// A run shows its width at once, and its length only later. Each engine beside its first counts as this much from the start.
+const PRESUMED_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Run {
@@ -51,8 +53,10 @@ pub(super) struct Run {
     pub pressed_at: Option<Duration>,
     /// What it last said that it lacks.
     pub unmet: Vec<(Needs, u32)>,
-    /// How long it has proved to be, from 0, as of the last review.
+    /// How long it has proved to be, from 0, as of its last change or review.
     pub length: u32,
+    /// The most engines that it has held and asked for at once.
+    width: usize,
     /// All that it has had until `counted_at`.
     engine_time: Duration,
     counted_at: Duration,
@@ -93,7 +97,7 @@ pub(super) struct Rank {
     pub priority: Reverse<Priority>,
     /// Its run's priority, length and engines. All are zero for essential requests, which go by seniority alone.
     run_priority: Reverse<i32>,
-    length: u32,
+    pub length: u32,
     share: usize,
     seniority: Seniority,
     pub key: Key,
@@ -131,7 +135,7 @@ impl Run {
     }
 
     pub fn length_at(&self, now: Duration) -> u32 {
-        let time = self.engine_time_at(now);
+        let time = self.engine_time_at(now).max(PRESUMED_TIME * self.width.saturating_sub(1) as u32);
         (0..LENGTH_MAX).find(|&length| time < SHORTEST * LENGTH_FACTOR.pow(length)).unwrap_or(LENGTH_MAX)
     }
 
@@ -167,6 +171,7 @@ impl Run {
     pub fn add_waiting(&mut self, engine: EngineId, waiting: Waiting) {
         self.kinds.entry(waiting.needs.clone()).or_default().insert((Reverse(waiting.priority), engine));
         self.waiting.insert(engine, waiting);
+        self.width = self.width.max(self.len());
     }
 
     pub fn take_waiting(&mut self, engine: EngineId) -> Option<Waiting> {
@@ -201,6 +206,10 @@ impl Run {
     /// Whether it waits for an essential engine, and so may never free those that it has.
     pub fn is_stuck(&self) -> bool {
         self.kinds.values().any(|requests| requests.first().is_some_and(|first| first.0.0 == Priority::Essential))
+    }
+
+    pub fn is_without_engines(&self) -> bool {
+        self.engines.values().all(|engine| engine.stopping)
     }
 
     /// Whether a place that it holds is about to be free.

@@ -4,7 +4,8 @@
 //! its part. An engine is asked for only if the waiter would go before its holder even afterwards, so none comes straight
 //! back. Only offered engines count, so every run keeps what it needs to go on.
 
-use super::{Run, Scheduler};
+use super::teams::first_wanted;
+use super::{Obstacle, Run, Scheduler};
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::{EngineId, Priority, is_among};
@@ -69,6 +70,8 @@ struct Waiter<'a> {
     places: &'a Places,
     essential: usize,
     wanted: usize,
+    /// That of a higher priority of its team, which the place would go to.
+    length_before: u32,
 }
 
 /// The engines of runs and teams, as they would be after the hand-overs so far.
@@ -76,6 +79,7 @@ struct Holdings<'a> {
     runs: &'a BTreeMap<Session, Run>,
     gained: BTreeMap<Session, isize>,
     teams: BTreeMap<&'a str, isize>,
+    equal_share: isize,
 }
 
 impl Holdings<'_> {
@@ -94,14 +98,17 @@ impl Holdings<'_> {
 
     /// The least has the best claim to one more engine.
     fn claim(&self, session: Session, is_essential: bool) -> impl Ord + use<> {
-        let run = &self.runs[&session];
-        (self.of_team(session), Reverse(run.priority), !is_essential, run.length, self.of_run(session))
+        let (run, of_team) = (&self.runs[&session], self.of_team(session));
+        let length = if is_essential { 0 } else { run.length };
+        (of_team.min(self.equal_share), Reverse(run.priority), !is_essential, length, of_team, self.of_run(session))
     }
 
     fn outranks(&self, waiter: &Waiter, holder: Session) -> bool {
         let (one, other) = (&self.runs[&waiter.session], &self.runs[&holder]);
         if one.team != other.team {
-            return self.of_team(waiter.session) + 1 < self.of_team(holder);
+            let claim = |held: isize, length| (held.min(self.equal_share), length, held);
+            let length = if waiter.essential > 0 { 0 } else { one.length }.max(waiter.length_before);
+            return claim(self.of_team(waiter.session), length) < claim(self.of_team(holder) - 1, other.length);
         }
         (Reverse(one.priority), waiter.essential == 0, one.length, self.of_run(waiter.session) + 1)
             < (Reverse(other.priority), true, other.length, self.of_run(holder))
@@ -109,6 +116,13 @@ impl Holdings<'_> {
 }
 
 impl<B: Backend> Scheduler<B> {
+    pub(super) fn note_offer(&mut self, key: Key) {
+        let Some(engine) = self.engine(key) else { return };
+        engine.is_offered = true;
+        self.backend.note_offer(self.stock.machine_of(key).unwrap_or(key));
+        self.sharing.note_change();
+    }
+
     pub(super) fn review_sharing(&mut self, now: Duration) {
         if self.sharing.review_at(!self.queues.is_empty()).is_none_or(|at| now < at) {
             return;
@@ -133,7 +147,8 @@ impl<B: Backend> Scheduler<B> {
         });
         let kinds = Vec::from_iter(kinds);
         let teams = self.teams.iter().map(|(name, team)| (&**name, team.share.held as isize)).collect();
-        let mut holdings = Holdings { runs: &self.runs, gained: BTreeMap::new(), teams };
+        let equal_share = self.equal_share() as isize;
+        let mut holdings = Holdings { runs: &self.runs, gained: BTreeMap::new(), teams, equal_share };
         let mut ending = BTreeSet::from_iter(kinds.iter().flat_map(|(_, places)| places.ending.iter().copied()));
         ending.iter().for_each(|key| holdings.add(key.session, -1));
         let mut waiters = Vec::from_iter(kinds.iter().flat_map(|(needs, places)| self.waiters(needs, places)));
@@ -180,17 +195,21 @@ impl<B: Backend> Scheduler<B> {
             let (session, run) = (rank.key.session, &self.runs[&rank.key.session]);
             let count = |priority| run.waiting_for(needs).filter(|&it| run.waiting(it).priority == priority).count();
             let (essential, wanted) = (count(Priority::Essential), count(Priority::Wanted));
-            (essential + wanted > 0).then_some(Waiter { session, places, essential, wanted })
+            let first = first_wanted(&self.queues[needs].teams[&run.team]).map(|it| &self.runs[&it.key.session]);
+            let length_before = first.filter(|it| it.priority > run.priority).map_or(0, |it| it.length);
+            (essential + wanted > 0).then_some(Waiter { session, places, essential, wanted, length_before })
         })
     }
 
     /// Room is kept only for an essential request, so only that can gather the places of several smaller engines.
     fn places_for(&self, needs: &Needs, is_essential: bool) -> Option<Places> {
-        let among = &self.queues[needs].blocked_by.as_ref()?.among;
-        let machines = match self.backend.each_would_make_room(needs) {
-            Some(machines) if machines.is_empty() && is_essential => self.backend.holders(needs),
-            machines => machines,
-        };
+        let blockage = self.queues[needs].blocked_by.as_ref().filter(|it| it.obstacle != Obstacle::Processors)?;
+        let gathered = || self.places_on(&blockage.among, Some(self.backend.offers_in_kept_room(needs)?));
+        self.places_on(&blockage.among, self.backend.each_would_make_room(needs))
+            .or_else(|| is_essential.then(gathered).flatten())
+    }
+
+    fn places_on(&self, among: &Needs, machines: Option<BTreeSet<Key>>) -> Option<Places> {
         let mut places = Places::default();
         for (&session, run) in &self.runs {
             for (&engine, held) in run.engines.iter().filter(|(_, it)| it.is_offered || it.stopping) {
@@ -213,7 +232,7 @@ impl<B: Backend> Scheduler<B> {
     pub(super) fn review_lengths(&mut self, now: Duration) {
         let longer = self.runs.iter().filter(|(_, run)| run.length < run.length_at(now));
         for session in Vec::from_iter(longer.map(|(&session, _)| session)) {
-            self.edit(session, |run| run.length = run.length_at(now));
+            self.edit(session, |_| ());
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Shares engines among teams. Within a team, requests keep the order of their ranks.
+//! Shares engines among teams. Each may have an equal share, and what some leave goes to the shortest runs of the others.
+//! Within a team, requests keep the order of their ranks.
 
 use super::{Rank, Run, Scheduler};
 use crate::backend::Backend;
@@ -21,7 +22,7 @@ pub(super) struct Team {
     pub ranks: BTreeSet<Rank>,
 }
 
-fn first_wanted(ranks: &BTreeSet<Rank>) -> Option<&Rank> {
+pub(super) fn first_wanted(ranks: &BTreeSet<Rank>) -> Option<&Rank> {
     ranks.range(Rank::BEFORE_WANTED..).next().filter(|rank| rank.priority.0 == Priority::Wanted)
 }
 
@@ -37,6 +38,8 @@ pub(super) struct Share {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Precedence {
     priority: Reverse<Priority>,
+    /// Its team's engines, up to an equal share, and then its run's length.
+    claim: (usize, u32),
     share: Share,
     /// Zero for requests that go as essential.
     run_priority: Reverse<i32>,
@@ -48,26 +51,36 @@ impl<B: Backend> Scheduler<B> {
     pub(super) fn next_in_line(&self, needs: &Needs) -> Option<Precedence> {
         let wanting = self.teams.values().filter(|team| first_wanted(&team.ranks).is_some());
         let least_held = wanting.map(|team| team.share.held).min();
+        let equal_share = self.equal_share();
         let precedence = |(team, &rank): (&Team, &Rank)| {
             let run = &self.runs[&rank.key.session];
             let run_priority = Reverse(run.priority);
+            let claim = (team.share.held.min(equal_share), rank.length);
             if rank.priority.0 < Priority::Essential {
-                return Precedence { priority: rank.priority, share: team.share, run_priority, rank };
+                return Precedence { priority: rank.priority, claim, share: team.share, run_priority, rank };
             }
             // A run that holds nothing is in nobody's way, so it needn't go before a far poorer team or a higher priority.
             let is_outranked = least_held.is_some_and(|held| 2 * held < team.share.held)
                 || first_wanted(&team.ranks).is_some_and(|it| self.runs[&it.key.session].priority > run.priority);
             if is_outranked && run.engines.is_empty() && self.owed.is_none() {
-                return Precedence { priority: Reverse(Priority::Wanted), share: team.share, run_priority, rank };
+                return Precedence {
+                    priority: Reverse(Priority::Wanted),
+                    claim,
+                    share: team.share,
+                    run_priority,
+                    rank,
+                };
             }
             let goes_by_age = self.owed.is_some() || self.is_gathering(rank.key.session);
             let share = if goes_by_age { Share::default() } else { team.share };
-            Precedence { priority: rank.priority, share, run_priority: Reverse(0), rank }
+            Precedence { priority: rank.priority, claim: (0, 0), share, run_priority: Reverse(0), rank }
         };
-        let heads = self.queues.get(needs)?.teams.iter().flat_map(|(name, ranks)| {
-            ranks.first().into_iter().chain(first_wanted(ranks)).map(|rank| (&self.teams[name], rank))
+        let heads = self.queues.get(needs)?.teams.iter().filter_map(|(name, ranks)| {
+            let both = ranks.first().into_iter().chain(first_wanted(ranks));
+            let both = both.map(|rank| precedence((&self.teams[name], rank)));
+            both.min_by_key(|it| (it.priority, it.run_priority, it.rank))
         });
-        heads.map(precedence).min()
+        heads.min()
     }
 
     /// Deals out the team's seniorities again, the best to the highest priority. So a priority gains nothing against other teams.
@@ -112,6 +125,11 @@ impl<B: Backend> Scheduler<B> {
         for session in younger.map(|(&session, _)| session).collect::<Vec<_>>() {
             self.edit(session, |run| run.requeued_ms = Some(now.as_millis() as i128));
         }
+    }
+
+    /// Of the engines that are held, among the teams that hold or want any.
+    pub(super) fn equal_share(&self) -> usize {
+        self.limits.held() as usize / self.teams.len().max(1)
     }
 
     pub(super) fn held_by(&self, team: &str) -> usize {

@@ -45,6 +45,8 @@ enum Visitor<'a> {
     Host(&'a Hosts, crate::backend::hosts::Join),
     /// A service that wants its roots started.
     Replica(&'a Hosts),
+    /// A service that has runs without roots.
+    Parked,
 }
 
 impl Gate {
@@ -82,6 +84,7 @@ impl Gate {
             }
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
             Ok(Visitor::Replica(hosts)) => crate::roots::serve(reader, writer, hosts).await,
+            Ok(Visitor::Parked) => serve_parked(reader, writer, inputs).await,
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
     }
@@ -111,6 +114,7 @@ impl Gate {
             _ if let Some((_, token)) = &blank => ("engine", None, token),
             _ if let Some((token, _)) = &dormant => ("engine", None, token),
             ("hello", _) => ("run", None, &self.token),
+            ("parked", _) => ("service", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
             ("roots", Some((hosts, _))) => ("service", Some(hosts), &self.token),
             ("join" | "roots", None) => {
@@ -136,6 +140,9 @@ impl Gate {
         if let Some((machine, _)) = blank {
             return Ok(Visitor::Blank(machine));
         }
+        if kind == "parked" {
+            return Ok(Visitor::Parked);
+        }
         if let Some(hosts) = hosts {
             return Ok(if kind == "roots" { Visitor::Replica(hosts) } else { Visitor::Host(hosts, parse(line)?) });
         }
@@ -158,6 +165,15 @@ async fn put_off(mut reader: Reader, mut writer: Writer, reason: String) -> io::
             _ => continue,
         };
         writer.send(&[reply]).await?;
+    }
+}
+
+async fn serve_parked(mut reader: Reader, mut writer: Writer, inputs: mpsc::Sender<Input>) -> io::Result<()> {
+    writer.send(&[Reply::PLAIN_WELCOME]).await?;
+    loop {
+        let (sender, calls) = oneshot::channel();
+        _ = inputs.send(Input::Parked(within(SILENCE_MAX, reader.receive()).await?, sender)).await;
+        writer.send(&[calls.await.map_err(io::Error::other)?]).await?;
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod monitor;
 
 use crate::backend::{Backend, Key, Report};
 use crate::leadership::Mandate;
+use crate::parked::{Call, ParkedRuns};
 use crate::protocol::{Hello, Reply, Request, Session, Welcome};
 use crate::scheduler::{Scheduler, Usage};
 use crate::{Desk, Posting};
@@ -34,6 +35,7 @@ enum Input {
     /// A run has been denied only for its version.
     Alive(Session),
     Inspect(oneshot::Sender<monitor::Snapshot>),
+    Parked(ParkedRuns, oneshot::Sender<Vec<Call>>),
     /// A blank engine is at the desk.
     Waiting(Key, oneshot::Sender<Posting>),
     Dormant(crate::dormitory::Dormant, oneshot::Sender<Posting>),
@@ -136,6 +138,9 @@ impl<B: Backend> Server<B> {
                 self.scheduler.tick(now);
                 _ = asker.send(monitor::Snapshot { usage: self.scheduler.usage(), unmet: self.scheduler.unmet() });
             }
+            Input::Parked(ParkedRuns { service, lines }, asker) => {
+                _ = asker.send(self.scheduler.call_parked(now, &service, lines));
+            }
             Input::Waiting(machine, posting) => {
                 if self.scheduler.admit(now, machine) {
                     self.at_desk.insert(machine, posting);
@@ -170,6 +175,9 @@ impl<B: Backend> Server<B> {
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
+                    if let Some(needs) = hello.called_for {
+                        self.scheduler.note_called(hello.session, needs, hello.first);
+                    }
                     self.scheduler.identify(hello.session, hello.run_id, reached_at.to_string());
                     let welcome = Welcome {
                         wants_news: true,
@@ -178,6 +186,7 @@ impl<B: Backend> Server<B> {
                         shuns: true,
                         offers: true,
                         quiesces: true,
+                        paces: false,
                     };
                     _ = replies.try_send(Reply::Welcome(welcome));
                     self.connections.insert(hello.session, replies);

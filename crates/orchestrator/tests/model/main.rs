@@ -1,5 +1,6 @@
 //! Real brokers and a real scheduler, around modelled runs, on a simulated clock. One seed replays a whole case.
 
+mod admission;
 mod dormancy;
 mod kept_room;
 mod programs;

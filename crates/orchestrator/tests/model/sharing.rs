@@ -92,3 +92,27 @@ fn a_long_item_is_cut_short_only_for_a_first_engine_and_a_short_deadline_waits_f
         assert_eq!(world.runs[0].evictions, evictions);
     }
 }
+
+#[test]
+fn what_other_teams_leave_of_their_shares_goes_to_the_shorter_run() {
+    let runs = [(0.0, 0, pool(12, 4000, 2.0)), (0.1, 0, pool(1, 400, 2.0)), (101.0, 0, pool(8, 16, 2.0))];
+    assert_eq!(held_at(&mut fleet(12, "abc", &runs), 103.0), [4, 1, 7]);
+}
+
+#[test]
+fn a_wide_run_counts_as_longer_from_its_start() {
+    let runs = [(0.0, 0, pool(24, 240, 0.25)), (0.1, 0, pool(4, 40, 0.25))];
+    assert_eq!(held_at(&mut fleet(6, "aa", &runs), 0.9), [2, 4]);
+}
+
+#[test]
+fn a_few_places_stay_free_while_short_runs_keep_coming_and_only_then() {
+    let mut runs = vec![(0.0, 0, pool(48, 4800, 3.0))];
+    runs.extend((0..60).map(|run| (1.0 + f64::from(run) * 0.5, 0, pool(2, 2, 0.4))));
+    let mut world = fleet(48, "", &runs);
+    assert_eq!(held_at(&mut world, 0.9), [48]);
+    assert_eq!(held_at(&mut world, 45.0)[0], 48);
+    for (run, (began, ..)) in runs.iter().enumerate().skip(20) {
+        assert!(world.ended_at[&run] < seconds(began + 0.45), "run {run} waited for an engine");
+    }
+}

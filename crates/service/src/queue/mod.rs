@@ -10,6 +10,7 @@ mod expiry;
 mod groups;
 mod key_notes;
 pub mod labels;
+mod lines;
 mod listing;
 mod local_paths;
 mod lookups;
@@ -62,6 +63,7 @@ use database::{Database, Db};
 use key_notes::KeyNote;
 use offshoot_core::Status;
 use offshoot_graph::Release;
+use offshoot_orchestrator::pace::{Pace, THREADS_FOR_ROOTS};
 use offshoot_run::group::{Note, Place};
 use offshoot_run::term::{TAKEN_OVER, Term};
 use offshoot_treatment::Registry;
@@ -115,6 +117,8 @@ pub struct Queue {
     has_unanswered_claims: AtomicBool,
     /// Runs were queued at the last look.
     has_backlog: AtomicBool,
+    /// Of new roots, unless hosts run them.
+    pace: Option<Pace>,
     starts: Semaphore,
     new_ids: new_ids::NewIds,
     sightings: std::sync::Mutex<offshoot_custody::Sightings>,
@@ -170,6 +174,7 @@ impl Queue {
         };
         let queue = Arc::new(Self {
             metrics: Metrics::new(),
+            pace: (!options.roots_on_hosts).then(|| Pace::new(THREADS_FOR_ROOTS)),
             database,
             lookups: Default::default(),
             changes,
@@ -213,11 +218,13 @@ impl Queue {
         }
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(counts::keep_right(queue.clone()));
+        tokio::spawn(root_quota::keep_pace(queue.clone()));
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
         tokio::spawn(watches::keep_watching(queue.clone()));
         tokio::spawn(parameters::keep_encrypted(queue.clone()));
         tokio::spawn(waiting::keep_waking(queue.clone()));
+        tokio::spawn(lines::keep_reporting(queue.clone(), queue.engines.parked_client()?));
         tokio::spawn(webhook::keep_telling(queue.clone()));
         Ok(queue)
     }

@@ -1,10 +1,11 @@
-//! Holds a replica to its `--roots`, and has the others start at once what it has no room for.
+//! Holds a replica to its `--roots` and its processor time, and has the others start at once what it has no room for.
 
 use super::database::Db;
 use super::rows::{self, Row};
 use super::{Queue, counts, shares};
 use crate::Result;
 use crate::model::RunStatus;
+use offshoot_orchestrator::pace::Pace;
 use std::sync::Arc;
 
 /// Announced in place of a run's id.
@@ -31,8 +32,10 @@ impl Queue {
 
     /// Also says whether only its own quota stopped it.
     fn claim_within_quota(&self, db: &dyn Db) -> Result<(Vec<Row>, bool)> {
-        let (options, room) = (&self.options, self.room_for_roots(db)?);
+        let spare = self.pace.as_ref().map_or(u32::MAX, |pace| pace.left().try_into().unwrap_or(u32::MAX));
+        let (options, room) = (&self.options, self.room_for_roots(db)?.min(spare));
         let claimed = shares::claim(db, &self.replica, options.concurrency, room, |team| options.concurrency_of(team))?;
+        self.pace.iter().for_each(|pace| pace.take(claimed.len() as u64));
         let is_full = claimed.len() == room as usize && counts::total(db, RunStatus::Running)? < options.concurrency;
         Ok((claimed, is_full))
     }
@@ -46,5 +49,13 @@ pub async fn keep_helping(queue: Arc<Queue>) {
             let claimed = queue.claim(|db, queue| Ok(queue.claim_within_quota(db)?.0)).await;
             queue.note_waits(&claimed);
         }
+    }
+}
+
+/// Starts what had to wait for processor time.
+pub async fn keep_pace(queue: Arc<Queue>) {
+    let Some(mut renewals) = queue.pace.as_ref().map(Pace::renewals) else { return };
+    while renewals.changed().await.is_ok() {
+        queue.dispatch.notify_one();
     }
 }

@@ -52,9 +52,11 @@ pub struct Row {
     /// In the original of that copy.
     pub may_have_begun: bool,
     pub has_run: bool,
-    /// For an approval, since it last ended. So it is owed a `finally`.
+    /// Without a root, since it last ended. So it is owed a `finally`.
     pub has_waited: bool,
     pub known_ending: Option<f64>,
+    /// If it was last parked for an engine.
+    pub turn: Option<super::lines::Turn>,
     /// What [expiry](super::expiry) knows of those in its own folder.
     pub outputs: String,
 }
@@ -187,6 +189,7 @@ fn read(record: &Record) -> Result<Row> {
         has_run: record.flag("has_run"),
         outputs: record.get("outputs")?,
         known_ending: record.get("known_ending")?,
+        turn: super::lines::Turn::read(record)?,
     })
 }
 
@@ -406,7 +409,7 @@ pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option
 
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
     let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL, has_waited = FALSE,
-        is_restored = FALSE, known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
+        lacks = NULL, is_restored = FALSE, known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
     let message = match row.run.superseded_by.as_ref().filter(|_| status == Status::Cancelled) {
         Some(later) => format!("run {later} superseded it: {message}"),
         None => message.into(),

@@ -18,6 +18,7 @@ impl Queue {
                 StartMode::Begin => Vec::new(),
                 _ => self.sightings.lock().expect("no holder panics").silences(offshoot_os::now()),
             },
+            kept_turn: super::lines::kept_turn(row, crate::now()),
             id: run.id.clone(),
             state: run.state.clone(),
             team: run.team.clone(),

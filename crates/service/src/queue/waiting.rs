@@ -1,19 +1,29 @@
-//! Runs that only wait for approvals. Such a run has no root and no place, and joins the queue again at its `wake_at`.
+//! Runs that only wait, for approvals or [for an engine](super::lines). Such a run has no root and no place, and joins the queue again at its `wake_at`.
 //!
 //! An answer is saved in the run's state, and then makes that time 0. That also holds for a run which is still running, so
 //! one whose root has just missed the answer doesn't wait.
 
 use super::database::{Db, values};
-use super::{Queue, log_failure};
+use super::rows::{self, Row};
+use super::{Queue, lines, log_failure};
 use crate::model::RunStatus;
 use crate::{Error, Result, blocking};
+use offshoot_custody::RootEnding;
 use offshoot_run::approvals::{Approval, Approvals, Verdict, announce};
 use std::sync::Arc;
 use std::time::Duration;
 
 const WAKE_PERIOD: Duration = Duration::from_secs(1);
 const ANSWERS_PERIOD: Duration = Duration::from_secs(60);
-const IS_DUE: &str = "status = 'waiting' AND wake_at <= ?1";
+const IS_DUE: &str = "(status = 'waiting' AND wake_at <= ?1 OR status = 'waiting' AND deadline_at <= ?1)";
+
+/// `approvals` is as [`describe`] gives it.
+pub fn park(db: &dyn Db, row: &Row, approvals: (String, f64), ending: Option<&RootEnding>) -> Result<Option<Row>> {
+    let parked = ending.and_then(|ending| ending.outcome.parked.as_deref());
+    let (waits_for, until) = lines::describe(parked, approvals, db.now()?);
+    let changed = rows::park(db, row, &waits_for, until, ending.map(|ending| ending.time))?;
+    changed.iter().try_for_each(|row| lines::join(db, &row.run.id, parked)).map(|()| changed)
+}
 
 pub fn wake(db: &dyn Db, id: &str) -> Result {
     db.execute("UPDATE runs SET wake_at = 0 WHERE id = ?1 AND finished_at IS NULL", values![id])?;
@@ -35,7 +45,8 @@ pub async fn keep_waking(queue: Arc<Queue>) {
 
 /// A service may have stopped between saving an answer and telling the queue, and one can be saved without a service.
 async fn wake_on_untold_answers(queue: &Arc<Queue>) {
-    let sql = "SELECT id FROM runs WHERE status = 'waiting'";
+    // One that also lacks an engine gets a root by its deadline.
+    let sql = "SELECT id FROM runs WHERE status = 'waiting' AND lacks IS NULL";
     let mut notes = super::answer_notes::AnswerNotes::new(queue);
     loop {
         let waiting = super::persist(|| queue.database.read(|db| db.column::<String>(sql, values![]))).await;

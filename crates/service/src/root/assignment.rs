@@ -44,6 +44,7 @@ pub struct Assignment {
     pub exited_roots: Vec<u64>,
     #[serde(default)]
     pub silences: Vec<offshoot_custody::Silence>,
+    pub kept_turn: Option<offshoot_run::KeptTurn>,
     /// If the state is in object storage.
     pub term: Option<Term>,
     /// The service's `--state`.
@@ -186,6 +187,7 @@ impl Assignment {
             root_name: self.root_name,
             exited_roots: self.exited_roots.clone(),
             silences: self.silences.clone(),
+            kept_turn: self.kept_turn.clone(),
             term: self.term.clone(),
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),

@@ -83,7 +83,10 @@ impl World<'_> {
             forecast,
             seed: scenario.seed,
         };
-        self.launch(self.root, |setup, now| Engine::root(setup, run, now))?;
+        let comeback = self.parking.comeback.take();
+        self.launch(self.root, |setup, now| {
+            Engine::root(setup, run, now).map(|mut root| (root.allow_parking(comeback), root).1)
+        })?;
         self.tell_of_silence();
         Ok(())
     }
@@ -100,14 +103,19 @@ impl World<'_> {
 
     fn resume(&mut self) {
         self.count("resumes");
+        self.parking.forget_wait();
+        let lease = self.scenario.settings.lease;
+        let time = self.soon(if self.scenario.is_served { lease / 8 } else { lease * 2 });
+        self.resume_at(time);
+    }
+
+    pub(super) fn resume_at(&mut self, time: Time) {
         self.note_roots_exit();
         self.phase = Phase::Down;
         self.record.destruction = true;
         let starving = self.orchestrator.starving && self.weather.deadline.is_some();
         self.orchestrator = Orchestrator::default();
         self.orchestrator.starving = starving;
-        let lease = self.scenario.settings.lease;
-        let time = self.soon(if self.scenario.is_served { lease / 8 } else { lease * 2 });
         self.at(time, Due::StartRoot);
     }
 
@@ -172,6 +180,13 @@ impl World<'_> {
     fn close(&mut self, outcome: &Outcome, age: Time) -> Checked {
         self.record.kept_going = self.scenario.program.graphs.iter().flat_map(|graph| &graph.nodes).any(keeps_going)
             && self.history.values().flatten().any(|ending| *ending == Ending::Rejected);
+        self.check_nothing_was_given_up(outcome)?;
+        if let Some(shortfall) = outcome.parked.as_ref().and_then(|parked| parked.shortfall.clone()) {
+            check::outputs(self.scenario, &self.history, &self.storage.lock(), false)?;
+            self.park(shortfall);
+            return Ok(());
+        }
+        let age = age + self.parking.waited;
         let is_foretold = self.record.foretold == Some(outcome.status);
         if !is_foretold {
             check::ending(outcome, self.scenario, &self.weather, &self.record, &self.storage.lock(), age)?;

@@ -11,6 +11,7 @@ mod journal;
 mod machine;
 mod network;
 mod orchestrator;
+mod parking;
 mod quiet;
 mod runner;
 mod scene;
@@ -57,6 +58,7 @@ enum Due {
     Heal(u64),
     Ambush(Hazard, EngineId),
     StartRoot,
+    CrowdEnds,
 }
 
 pub struct World<'a> {
@@ -82,6 +84,7 @@ pub struct World<'a> {
     meddling: Meddling<'a>,
     orchestrator: Orchestrator,
     quiet: quiet::Quiet,
+    parking: parking::Parking,
     storage: Storage,
     journal: Journal,
     cache: Cache,
@@ -116,6 +119,7 @@ impl<'a> World<'a> {
             record: Record::default(),
             effort: Effort::default(),
             losses: scenario.waits_for.map(|waits_for| Losses::new(waits_for, scenario.tapes.is_some())),
+            parking: parking::Parking::new(&weather),
             weather,
             tracer,
             tally,
@@ -220,6 +224,7 @@ impl<'a> World<'a> {
             Due::Heal(partition) => self.heal(partition)?,
             Due::Ambush(hazard, victim) => self.spring(hazard, victim)?,
             Due::StartRoot => self.start_root()?,
+            Due::CrowdEnds => self.end_crowd(),
         }
         self.answer_if_quiet()?;
         self.storage.lock().failure.take().map_or(Ok(true), Err)

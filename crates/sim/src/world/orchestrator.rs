@@ -115,6 +115,7 @@ impl World<'_> {
             }
             return self.notify(Notice::Refused { engine, reason: "refused".into(), permanent: false });
         }
+        self.draw_crowd();
         self.orchestrator.queued.insert(engine, priority);
         self.admit();
         if self.orchestrator.queued.contains_key(&engine) {
@@ -126,15 +127,16 @@ impl World<'_> {
                 among: Needs::default(),
                 holders: None,
                 is_excused: false,
+                is_far: self.parking.is_crowded_out,
             });
         }
     }
 
-    fn admit(&mut self) {
+    pub(super) fn admit(&mut self) {
         while let Some((&engine, &priority)) =
             self.orchestrator.queued.iter().min_by_key(|(_, priority)| Reverse(**priority))
         {
-            if !self.make_room(priority) {
+            if self.parking.is_crowded_out || !self.make_room(priority) {
                 return;
             }
             self.orchestrator.queued.remove(&engine);

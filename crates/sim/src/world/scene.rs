@@ -307,6 +307,13 @@ impl<'a> Scene<'a> {
         self.world.weather.capacity = Some(places);
     }
 
+    /// Whether other runs hold every place that this one doesn't, with many more waiting.
+    pub fn crowd_out(&mut self, is_crowded_out: bool) {
+        self.world.effort.disturbed = true;
+        self.world.parking.is_crowded_out = is_crowded_out;
+        self.world.admit();
+    }
+
     /// Other runs want all but `keep` of the engines that pools have beside their first.
     pub fn ask_to_give_way(&mut self, keep: usize) {
         self.world.ask_to_give_way(keep);

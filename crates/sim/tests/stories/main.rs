@@ -28,6 +28,7 @@ mod only_once;
 mod outgrowing;
 mod outliving;
 mod output_pipes;
+mod parking;
 mod places;
 mod queueing;
 mod refused_commits;

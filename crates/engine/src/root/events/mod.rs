@@ -115,7 +115,7 @@ impl Events {
     pub fn close(&self, outcome: Option<Outcome>, added_engine_seconds: f64) {
         let mut backlog = self.0.backlog.lock();
         if let Some(outcome) = outcome {
-            Line::run_finished(offshoot_run::as_parked(outcome), added_engine_seconds).encode(&mut backlog.lines);
+            Line::run_finished(outcome, added_engine_seconds).encode(&mut backlog.lines);
         }
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();

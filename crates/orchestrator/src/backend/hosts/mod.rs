@@ -7,7 +7,7 @@ mod health;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
-use crate::protocol::{Reply, Session};
+use crate::protocol::{Reply, Session, Welcome};
 use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
 use crate::transport::{Reader, Writer, within};
 use health::Trust;
@@ -69,6 +69,8 @@ pub(crate) enum ToHost {
 pub(crate) enum FromHost {
     Report(Report),
     Roots(RootOffer),
+    /// The most engines that it may have been sent on this connection. It is sent only if the welcome has `paces`.
+    LaunchesMax(u64),
     /// It takes no more engines.
     Leaving,
     Ping,
@@ -134,6 +136,7 @@ impl Hosts {
             let state = match machine.health.trust(table.born.elapsed()) {
                 _ if *leaving => "leaving",
                 _ if machine.health.is_troubled() => "failing",
+                Trust::Sound if machine.starts.is_spent() => "slow",
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
@@ -159,11 +162,13 @@ impl Hosts {
             !host.leaving && host.releases.contains(&version) && host.roots.suit(is_isolated, &version, &host.version)
         };
         let mut suited = Vec::from_iter(table.hosts.iter_mut().filter(|(_, host)| suits(host)));
-        let Some(index) = choose(&Vec::from_iter(suited.iter().map(|(_, host)| host.roots.free()))) else {
+        let Some(index) = choose(&Vec::from_iter(suited.iter().map(|(_, host)| host.roots.open()))) else {
             let isolation = if is_isolated { "with" } else { "without" };
             let reason = match suited.len() {
                 0 => format!("no host {isolation} --isolate has --roots and Offshoot {version}"),
-                count => format!("each of the {count} that would do has all its --roots"),
+                count => {
+                    format!("each of the {count} that would do has all its --roots, or is short of processor time")
+                }
             };
             return RootReply::Full { reason };
         };
@@ -186,7 +191,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::PLAIN_WELCOME]).await?;
+            writer.send(&[Reply::Welcome(Welcome { paces: true, ..Welcome::default() })]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {
@@ -285,6 +290,10 @@ impl Table {
                 self.report(report);
             }
             FromHost::Report(_) => {}
+            FromHost::LaunchesMax(limit) => {
+                host.machine.starts.limit = Some(limit);
+                self.report(Report::Room);
+            }
             FromHost::Roots(offer) => host.roots.offer = offer,
         }
     }
@@ -336,6 +345,9 @@ impl Backend for Hosts {
                 let reason = format!("every host that could run it is full ({count} of {})", fleet.hosts.len());
                 return Placement::Full { reason, among };
             }
+            Choice::Busy => {
+                return Placement::Busy { reason: "every host with room is short of processor time".into() };
+            }
             Choice::Unsuited if would_suit => {
                 let reason =
                     format!("no host that would do has Offshoot {}, as its own or in --releases", launch.version);
@@ -349,6 +361,7 @@ impl Backend for Hosts {
         let gpu_sharers = machine.gpu_sharers_for(&launch.needs);
         machine.add(launch.key, launch.needs.clone(), &gpu_sharers);
         launch.program.inspect(|&program| machine.note_program(program));
+        machine.starts.used += 1;
         machine.health.launched(launch.key, begins_at);
         table.send(id, ToHost::Launch(Box::new(Launch { gpu_sharers, ..launch.clone() })));
         Placement::Started
@@ -399,6 +412,18 @@ impl Backend for Hosts {
 
     fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         self.0.lock().unwrap().fleet().each_would_make_room(needs)
+    }
+
+    fn note_offer(&mut self, key: Key) {
+        self.0.lock().unwrap().machine_of(key).into_iter().for_each(|machine| machine.note_offer(key));
+    }
+
+    fn offers_in_kept_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        self.0.lock().unwrap().fleet().offers_in_kept_room(needs)
+    }
+
+    fn room_for(&self, needs: &Needs, enough: usize) -> Option<usize> {
+        Some(self.0.lock().unwrap().fleet().room_for(needs, enough))
     }
 
     fn in_the_way(&mut self, session: Session, needs: &Needs) -> Vec<Key> {

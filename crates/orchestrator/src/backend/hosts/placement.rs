@@ -2,6 +2,7 @@
 
 use super::health::{Health, Trust};
 use crate::backend::Key;
+use crate::pace::Allowance;
 use crate::protocol::Session;
 use offshoot_fleet::is_among;
 use offshoot_graph::Needs;
@@ -79,6 +80,9 @@ pub(super) struct Machine {
     pub health: Health,
     engines: BTreeMap<Key, Needs>,
     pub used: Amounts,
+    /// Those that their runs can give back between items.
+    offered: BTreeSet<Key>,
+    pub starts: Allowance,
     /// The GPUs that are shared, with what each engine has of them. Each counts once in `used`.
     shared_gpus: Vec<BTreeMap<Key, u64>>,
     /// The kind of engine that a run had it cleared for, and until when that counts.
@@ -92,7 +96,8 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(offer: Offer) -> Self {
         let (health, engines, used, shared_gpus, kept_for, lost_at) = Default::default();
-        Self { offer, programs: Vec::new(), health, engines, used, shared_gpus, kept_for, lost_at }
+        let (offered, starts) = Default::default();
+        Self { offer, offered, starts, programs: Vec::new(), health, engines, used, shared_gpus, kept_for, lost_at }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -117,7 +122,29 @@ impl Machine {
         self.programs.truncate(PROGRAMS_REMEMBERED_MAX);
     }
 
+    pub fn note_offer(&mut self, key: Key) {
+        self.offered.insert(key);
+    }
+
+    /// The offered engines that stand in the way, if their going would make room.
+    fn offers_to_clear(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        let mut rest = Self::new(self.offer.clone());
+        for (&key, kind) in self.engines.iter().filter(|(key, _)| !self.offered.contains(key)) {
+            let device = self.shared_gpus.iter().find(|sharers| sharers.contains_key(&key));
+            rest.add(key, kind.clone(), &Vec::from_iter(device.into_iter().flat_map(BTreeMap::keys).copied()));
+        }
+        let is_in_the_way = |key: &Key| self.offer.is_in_the_way(&self.engines[key], needs, self.used);
+        rest.has_room(needs, rest.used).then(|| self.offered.iter().copied().filter(is_in_the_way).collect())
+    }
+
+    /// It counts no further than `enough`, and no GPU that is partly taken.
+    fn room_for(&self, needs: &Needs, enough: usize) -> usize {
+        let taken = std::iter::successors(Some(self.used), |&taken| Some(sum(taken, self.offer.taken_by(needs))));
+        taken.take(enough).take_while(|&taken| self.offer.has_room(needs, taken)).count()
+    }
+
     pub fn remove(&mut self, key: Key) {
+        self.offered.remove(&key);
         let freed = self.engines.remove(&key).map(|needs| self.offer.taken_by(&needs));
         self.used = less(self.used, freed.unwrap_or_default());
         let is_still_used = self.shared_gpus.iter_mut().any(|it| it.remove(&key).is_some() && !it.is_empty());
@@ -181,6 +208,8 @@ pub(super) enum Choice {
     Host(u64),
     /// This many would do, once some of the engines among these have ended.
     Full(usize, Needs),
+    /// Those that have room are short of processor time.
+    Busy,
     Unsuited,
 }
 
@@ -202,18 +231,35 @@ impl Fleet<'_> {
         for needs in passed_over {
             let suiting = self.suiting(needs);
             let is_full = !suiting.iter().any(|(_, machine)| machine.has_room(needs, machine.used));
-            let likeliest = suiting.iter().min_by_key(|(_, machine)| machine.cost(self.now, session, needs));
-            if let Some(&(id, machine)) = likeliest.filter(|_| is_full) {
+            if let Some((id, machine)) = is_full.then(|| self.likeliest(needs)).flatten() {
                 reserve(&mut reserved, id, machine, needs);
             }
         }
-        if let Some((id, _)) = self.roomiest(session, needs, &reserved, None) {
-            return Choice::Host(id);
+        if let Some((id, machine)) = self.roomiest(session, needs, &reserved, None) {
+            return if machine.starts.is_spent() { Choice::Busy } else { Choice::Host(id) };
         }
         match &self.suiting(needs)[..] {
             [] => Choice::Unsuited,
             full => Choice::Full(full.len(), rivals(full, needs)),
         }
+    }
+
+    /// Where room is kept for an engine that fits nowhere. A pool's first engine may stay for as long as its run.
+    fn likeliest(&self, needs: &Needs) -> Option<(u64, &Machine)> {
+        let cost = |machine: &Machine| machine.cost(self.now, Session(0), needs);
+        self.suiting(needs).into_iter().min_by_key(|(_, it)| (it.offers_to_clear(needs).is_none(), cost(it)))
+    }
+
+    pub fn offers_in_kept_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
+        self.likeliest(needs)?.1.offers_to_clear(needs)
+    }
+
+    pub fn room_for(&self, needs: &Needs, enough: usize) -> usize {
+        let mut room = 0;
+        for (_, machine) in self.suiting(needs) {
+            room += machine.room_for(needs, enough - room);
+        }
+        room
     }
 
     fn roomiest(
@@ -228,7 +274,9 @@ impl Fleet<'_> {
             Some(id) != except && machine.has_room(needs, taken)
         });
         let is_new = |machine: &Machine| !self.program.is_some_and(|program| machine.programs.contains(&program));
-        roomy.min_by_key(|(_, machine)| (machine.cost(self.now, session, needs), is_new(machine)))
+        roomy.min_by_key(|(_, machine)| {
+            (machine.starts.is_spent(), machine.cost(self.now, session, needs), is_new(machine))
+        })
     }
 
     /// On a host whose room is only being kept for another, any engine's end brings its turn nearer.
@@ -312,6 +360,7 @@ mod tests {
         match fleet(machines).place(Session(0), needs, passed_over) {
             Choice::Host(id) => format!("host {id}"),
             Choice::Full(_, among) => format!("behind {among}"),
+            Choice::Busy => "busy".into(),
             Choice::Unsuited => "unsuited".into(),
         }
     }
@@ -417,6 +466,27 @@ mod tests {
         assert_eq!(outcome(&machines, &cpus(1), &[]), "host 0");
         machines[0].keep_for(Duration::ZERO, Session(0), &cpus(6));
         assert_eq!(outcome(&machines, &cpus(1), &[]), "host 1");
+    }
+
+    #[test]
+    fn room_is_kept_where_pools_can_clear_it_and_not_beside_a_first_engine() {
+        let third = Needs { gpus: Some(1), gpu_thousandths: Some(300), ..Needs::default() };
+        for (small, large) in [(cpus(2), cpus(5)), (third, Needs { gpus: Some(1), ..Needs::default() })] {
+            let mut machines =
+                [machine(&[], 6, 1, std::slice::from_ref(&small)), machine(&[], 6, 1, &[small.clone(), small.clone()])];
+            let offered = BTreeSet::from_iter(machines[1].engines());
+            offered.iter().for_each(|&key| machines[1].note_offer(key));
+            assert_eq!(fleet(&machines).offers_in_kept_room(&large), Some(offered));
+            assert_eq!(fleet(&machines).likeliest(&large).map(|(id, _)| id), Some(1));
+            assert_eq!(fleet(&machines[..1]).offers_in_kept_room(&large), None);
+        }
+    }
+
+    #[test]
+    fn a_host_that_is_short_of_processor_time_gets_no_engine() {
+        let mut machines = [machine(&[], 4, 0, &[]), machine(&[], 4, 0, &[cpus(3)])];
+        machines[0].starts.limit = Some(0);
+        assert_eq!([cpus(1), cpus(2)].map(|needs| outcome(&machines, &needs, &[])), ["host 1", "busy"]);
     }
 
     #[test]

@@ -170,6 +170,10 @@ impl Stock {
         kinds.map(|(_, kind)| kind.spare() + kind.stopping).sum()
     }
 
+    pub fn in_use(&self, needs: &Needs) -> usize {
+        self.kinds.get(needs).map_or(0, |kind| kind.in_use)
+    }
+
     pub fn ready(&self) -> usize {
         self.kinds.values().map(|kind| kind.ready.len()).sum()
     }

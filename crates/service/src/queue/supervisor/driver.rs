@@ -87,11 +87,11 @@ impl Driver for Supervisor {
         self.change_row(move |db, row| rows::count_death(db, row, ending)).await;
     }
 
-    async fn park(&self, ending: Option<f64>) {
+    async fn park(&self, ending: Option<&RootEnding>) {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
         self.save_for_reuse(false).await;
-        let (waits_for, until) = waiting::describe(&approvals);
-        self.change_row(move |db, row| rows::park(db, row, &waits_for, until, ending)).await;
+        let (approvals, ending) = (waiting::describe(&approvals), ending.cloned());
+        self.change_row(move |db, row| waiting::park(db, row, approvals.clone(), ending.as_ref())).await;
     }
 
     async fn conclude(&self, Outcome { status, message, .. }: Outcome, ending: Option<f64>) {

@@ -15,3 +15,13 @@ ALTER TABLE runs ADD COLUMN group_number INTEGER;
 ALTER TABLE runs ADD COLUMN is_restored INTEGER NOT NULL DEFAULT 0;
 -- The original of that copy may have begun it, so any state that it gets counts as a copy too.
 ALTER TABLE runs ADD COLUMN may_have_begun INTEGER NOT NULL DEFAULT 0;
+-- The kind of engine that it was last parked for, in JSON, and how many. All of these are NULL if that was for approvals alone.
+ALTER TABLE runs ADD COLUMN lacks TEXT;
+ALTER TABLE runs ADD COLUMN lacked_engines INTEGER;
+-- The subgraph that waits, how long it may, and when that and the run's --timeout are up.
+ALTER TABLE runs ADD COLUMN lacking_subgraph TEXT;
+ALTER TABLE runs ADD COLUMN deadline REAL;
+ALTER TABLE runs ADD COLUMN deadline_at REAL;
+ALTER TABLE runs ADD COLUMN timeout_at REAL;
+CREATE INDEX runs_by_line ON runs (team, priority, status, number) WHERE lacks IS NOT NULL;
+CREATE INDEX runs_by_deadline ON runs (deadline_at) WHERE status = 'waiting';

@@ -1,6 +1,10 @@
 -- The same as SQLite's 6.sql, which describes the columns.
 ALTER TABLE runs ADD COLUMN group_number BIGINT, ADD COLUMN is_restored BOOLEAN NOT NULL DEFAULT FALSE,
     ADD COLUMN may_have_begun BOOLEAN NOT NULL DEFAULT FALSE;
+ALTER TABLE runs ADD COLUMN lacks TEXT, ADD COLUMN lacked_engines BIGINT, ADD COLUMN lacking_subgraph TEXT,
+    ADD COLUMN deadline FLOAT8, ADD COLUMN deadline_at FLOAT8, ADD COLUMN timeout_at FLOAT8;
+CREATE INDEX runs_by_line ON runs (team, priority, status, number) WHERE lacks IS NOT NULL;
+CREATE INDEX runs_by_deadline ON runs (deadline_at) WHERE status = 'waiting';
 INSERT INTO settings VALUES ('oldest_version', '2') ON CONFLICT (name) DO UPDATE SET value = '2';
 
 ALTER TABLE runs ADD COLUMN labels TEXT NOT NULL DEFAULT '{}';

@@ -102,7 +102,7 @@ fn play(world: &Rc<World>) {
         assert!(now < FAULTS_TIME + RECOVERY_TIME_MAX, "the run never ended");
         now > FAULTS_TIME
             && world.roots.borrow().iter().all(|root| root.process.is_dead.get())
-            && rows::count(db, RunStatus::Running).unwrap() + rows::count(db, RunStatus::Queued).unwrap() == 0
+            && db.column::<RunStatus>("SELECT status FROM runs", &[]).unwrap()[0].is_over()
     });
 }
 
@@ -132,6 +132,14 @@ fn lose_a_machine(world: &Rc<World>) {
 #[test]
 fn every_run_ends_rightly() {
     try_seeds("0..1000", FAULTS_TIME, play);
+}
+
+#[test]
+fn so_does_one_that_waits_for_engines_without_a_root() {
+    try_seeds("0..400", FAULTS_TIME, |world| {
+        world.record.borrow_mut().parks_left = 4;
+        play(world);
+    });
 }
 
 #[test]

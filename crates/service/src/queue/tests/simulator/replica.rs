@@ -8,10 +8,12 @@ use crate::model::RunStatus;
 use crate::queue::database::Db;
 use crate::queue::rows::{self, Row};
 use crate::queue::{GLANCE_TIME_MAX, replicas, shares};
+use crate::queue::{lines, waiting};
 use offshoot_core::Outcome;
 use offshoot_custody::{
     Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, Sightings, StartMode, Witness,
 };
+use offshoot_orchestrator::parked::Call;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
@@ -59,6 +61,13 @@ impl Replica {
                 match db.column("SELECT status FROM runs", &[])?[0] {
                     RunStatus::Queued => shares::claim(db, name, 1, 1, |_| 1)?,
                     RunStatus::Running => replicas::take_orphans(db, name, 1)?,
+                    RunStatus::Waiting if self.world.one_in(3) => {
+                        let call = Call { runs: 1, is_excused: self.world.one_in(2) };
+                        return lines::count(db)?
+                            .iter()
+                            .try_for_each(|it| lines::follow(db, it, call).map(drop))
+                            .map(|()| None);
+                    }
                     _ => return Ok(None),
                 };
                 rows::if_in_care_of(db, name, RUN)
@@ -212,8 +221,9 @@ impl Driver for Supervisor {
         self.world.change_row(&self.machine, |db| rows::count_death(db, &self.row, ending)).await;
     }
 
-    async fn park(&self, _: Option<f64>) {
-        unreachable!("no root here waits for an approval");
+    async fn park(&self, ending: Option<&offshoot_custody::RootEnding>) {
+        self.world.tell(format!("{} parks the run", self.row.term));
+        self.world.change_row(&self.machine, |db| waiting::park(db, &self.row, Default::default(), ending)).await;
     }
 
     async fn conclude(&self, outcome: Outcome, ending: Option<f64>) {

@@ -3,8 +3,8 @@
 use super::leases;
 use super::tasks::Process;
 use super::world::{Machine, Notes, World};
-use offshoot_core::{Outcome, Status};
-use offshoot_custody::{Cause, Lineage, Refusal, RootEnding, Silence, StartMode, TAKEN_OVER};
+use offshoot_core::{Outcome, Parked, Shortfall, Status};
+use offshoot_custody::{BY_HAND, Cause, Lineage, Refusal, RootEnding, Silence, StartMode, TAKEN_OVER};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ pub struct Record {
     pub machine: Option<(u32, u64)>,
     pub steps_left: u32,
     failures_left: u32,
+    pub parks_left: u32,
     pub has_succeeded: bool,
 }
 
@@ -29,6 +30,7 @@ impl Record {
             machine: None,
             steps_left: random.u32(1..30),
             failures_left: random.u32(..4),
+            parks_left: 0,
             has_succeeded: false,
         }
     }
@@ -89,6 +91,15 @@ pub fn start(
         life.root.process.is_dead.set(true);
     });
     root
+}
+
+fn parked() -> Outcome {
+    let (subgraph, needs, reason, deadline) = ("main".into(), Default::default(), "it is full".into(), Duration::MAX);
+    let shortfall = Some(Shortfall { subgraph, needs, engines: 1, reason, deadline, deadline_left: deadline });
+    Outcome {
+        parked: Some(Box::new(Parked { shortfall, timeout_left: None })),
+        ..Outcome::new(Status::Cancelled, "it waits")
+    }
 }
 
 /// The root that has the run, if it is the only one that lives, and has yet to end it.
@@ -183,6 +194,9 @@ impl Life {
                 }
             }
         };
+        if outcome.parked.is_some() {
+            return self.save_ending(outcome, Some(Cause::Parked), None, true);
+        }
         self.save_ending(outcome.clone(), None, None, false);
         let Ok(()) = self.lineage.end(&self.root.term, &outcome).await;
         self.world.promises.note_root_ending(&self.world, &self.root);
@@ -191,6 +205,9 @@ impl Life {
     fn step(&self, record: &mut Record) -> Option<Outcome> {
         if self.root.is_cancelled.get() {
             Some(Outcome::new(Status::Cancelled, "the run was cancelled"))
+        } else if record.parks_left > 0 && !self.root.term.starts_with(BY_HAND) && self.world.one_in(4) {
+            record.parks_left -= 1;
+            Some(parked())
         } else if record.steps_left > 0 {
             record.steps_left -= 1;
             None

@@ -71,7 +71,7 @@ pub fn start(world: &Rc<World>, site: &Rc<Site>, id: &str, briefing: Option<Brie
         life.root.kill();
         let (status, message, cause, refusal) = match end {
             End::Own(status, message) => (status, message, None, None),
-            End::Parked => (Status::Cancelled, "it waits", Some(Cause::Approval), None),
+            End::Parked => (Status::Cancelled, "it waits", Some(Cause::Parked), None),
             End::Refused(refusal) => (Status::Invalid, "it is still going", None, Some(refusal)),
             End::Displaced => return life.world.tell(format!("the root of {} is displaced", life.id)),
         };

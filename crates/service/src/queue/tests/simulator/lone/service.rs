@@ -139,7 +139,8 @@ impl Driver for Supervisor {
         rows::count_death(self.site.db(), &self.row, ending).unwrap();
     }
 
-    async fn park(&self, ending: Option<f64>) {
+    async fn park(&self, ending: Option<&offshoot_custody::RootEnding>) {
+        let ending = ending.map(|ending| ending.time);
         rows::park(self.site.db(), &self.row, "an approval", f64::MAX, ending).unwrap();
     }
 
