@@ -68,8 +68,7 @@ doesn't fix which item an engine has, so `tree` depends on whether a leaf's engi
 
 With no faults, `commands-pool`, `each-pool` and `matrix` were within 8% either way in three pairs, and the machine varied by more between pairs.
 
-**`churn-shuffle` got worse.** Three more sets of five seeds, on a busy machine, had medians of 1.22, 1.44 and 1.30 before, and 1.47, 1.66 and 1.39 after.
-The cause isn't known. One guess: work that was redone in vain counted toward settling the makers' whole output, which then couldn't be lost again.
+**`churn-shuffle` seemed to get worse,** in three more sets of five seeds too. [Thirty seeds of each](second-copies.md#wrong-guesses) show that it didn't.
 
 **A wrong guess.** At first a chunk counted as shared only if its holder had lent it so. In a shuffle that happens later, at the `each`'s engine, so a lost
 holder took back items that had read all they needed: 15 s redone, against 1.5.
@@ -81,4 +80,4 @@ its engine has been heard, or first employed, since the subgraph's last. It is t
 
 - An item that rests is made again whole, with any `each` inside it.
 - An item with over a 64th of the memory for work in small pieces has no transcript, and runs again with a lost one before it.
-- What has waited for a lost attempt runs again. Only a second copy helps there.
+- What has waited for a lost attempt runs again. Only [a second copy](second-copies.md) helps there.

@@ -45,6 +45,14 @@ fn every_promise_holds_while_faults_hit() {
     }
 }
 
+/// Few of the other seeds have no fault but these, and only then is a needless start known to be one.
+#[test]
+fn lost_engines_cost_bystanders_nothing() {
+    let options = Options { hazards: [Hazard::Kill, Hazard::Wave, Hazard::Vanish].into(), ..Options::default() };
+    let tally = assert_all_pass(0..400, &options, "--faults kill,wave,vanish");
+    assert!(tally["commands spared by losses"] > 400);
+}
+
 /// In the first an `each` is replayed for one output after its other is acknowledged. In the second a `live` command
 /// starts again, and is committed before one of its stores has reported.
 #[test]

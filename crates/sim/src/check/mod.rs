@@ -8,12 +8,14 @@
 //! | 4. No engine means `no_engine` | By [`ending`], and by the world's patience |
 //! | 5. Orphans stop within a lease | By [`Leases`], on every action and every step of a command |
 
+mod bystanders;
 mod events;
 mod leases;
 mod losses;
 mod mangled;
 mod thrift;
 
+pub use bystanders::bystanders;
 pub use events::events;
 pub use leases::{Leases, Vouch};
 pub use losses::{Losses, WaitsFor};

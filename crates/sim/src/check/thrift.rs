@@ -2,17 +2,23 @@
 
 use super::{Check, Failure};
 use crate::oracle::Reference;
+use crate::scenario::Hazard;
 use offshoot_core::{EngineId, Event, Message, MoveReason, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What one root and its engines have done.
 #[derive(Debug, Default)]
 pub struct Effort {
-    /// Whether any fault has struck them.
+    /// Whether they have met any fault besides the `strikes`.
     pub disturbed: bool,
+    pub strikes: BTreeSet<Hazard>,
     pub is_resumed: bool,
     /// By the command's name.
     pub starts: BTreeMap<String, u64>,
+    /// The engine of each of those starts, and how many events came before it.
+    pub places: BTreeMap<String, Vec<(EngineId, usize)>>,
+    /// Each engine that has sent stream data, with each that it went to.
+    pub flows: BTreeSet<(EngineId, EngineId)>,
     pub rejections: BTreeMap<String, u64>,
     /// The commands that say `duplicate`.
     pub duplicable: BTreeSet<String>,
@@ -55,7 +61,7 @@ impl Effort {
         // A pool takes an engine on which items keep failing for a faulty one.
         let is_drain = |event: &Event| matches!(event, Event::SubgraphMoved { reason: MoveReason::Drain, .. });
         let has_struck_out = self.rejections.len() >= 3 && self.events.iter().any(is_drain);
-        if self.disturbed || self.is_resumed {
+        if self.disturbed || !self.strikes.is_empty() || self.is_resumed {
             return Ok(());
         }
         if !has_struck_out {
@@ -88,11 +94,20 @@ impl Effort {
         let is_unaffected =
             |name: &&String| !self.has_setbacks(reference) || reference.unaffected_by_retries.contains(*name);
         for (name, &starts) in self.starts.iter().filter(|(name, _)| is_unaffected(name)) {
-            let reasons = self.rejections.get(name).copied().unwrap_or(0) + u64::from(self.duplicable.contains(name));
             let summary = "a command started twice without a fault";
-            Failure::unless(starts <= 1 + reasons, Check::Waste, summary, (name, starts, &self.rejections))?;
+            Failure::unless(
+                self.is_started_only_for_cause(name),
+                Check::Waste,
+                summary,
+                (name, starts, &self.rejections),
+            )?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_started_only_for_cause(&self, name: &str) -> bool {
+        self.starts[name]
+            <= 1 + self.rejections.get(name).copied().unwrap_or(0) + u64::from(self.duplicable.contains(name))
     }
 
     fn check_engines(&self) -> Result<(), Failure> {

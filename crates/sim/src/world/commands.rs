@@ -159,6 +159,7 @@ impl World<'_> {
         self.effort.duplicable.extend(script.duplicate.then(|| script.name.clone()));
         if engine >= self.root && !is_wanted_after_all {
             *self.effort.starts.entry(script.name.clone()).or_default() += 1;
+            self.effort.places.entry(script.name.clone()).or_default().push((engine, self.effort.events.len()));
         }
         self.count(if attempt == 0 { "commands started" } else { "commands started again" });
         if attempt > 0 {

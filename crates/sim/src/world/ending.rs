@@ -195,6 +195,8 @@ impl World<'_> {
         let succeeded = outcome.status == Status::Succeeded || check::is_refusal(outcome);
         let reference = check::outputs(self.scenario, &self.history, &self.storage.lock(), succeeded)?;
         self.effort.check(outcome, &reference)?;
+        let bystanders = check::bystanders(self.scenario, &self.history, &self.effort, self.root)?;
+        (0..bystanders).for_each(|_| self.count("commands spared by losses"));
         self.check_cleaned_up(outcome)?;
         if self.record.lie.is_none() {
             check::events(&self.effort.events)?;

@@ -57,7 +57,7 @@ impl World<'_> {
             losses.note_kill(victim, self.leases.below(victim).collect(), self.now);
         }
         self.record.destruction |= hazard.destroys();
-        self.effort.disturbed |= hazard != Hazard::Status;
+        self.effort.strikes.extend((hazard != Hazard::Status).then_some(hazard));
         self.progress();
     }
 

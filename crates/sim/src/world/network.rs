@@ -88,6 +88,7 @@ impl World<'_> {
         let sizes = message.pieces_mut().into_iter().flatten().map(|piece| piece.size());
         *self.network.sent_bytes.entry(from).or_default() += sizes.sum::<usize>();
         self.effort.guesses.note_message(from, to, &message);
+        self.effort.flows.extend(message.moves_data().then_some((from, to)));
         let (timing, has_data) = (&self.scenario.timing, message.pieces_mut().is_some_and(|pieces| !pieces.is_empty()));
         let bulk = message.is_bulk() || (timing.overtaking && has_data && self.dice.percent(70));
         let mut time = self.soon(if bulk { timing.bulk } else { timing.control });

@@ -202,3 +202,23 @@ fn no_fault_mixes_attempts_at_items_that_are_joined_again() {
             .weathers(&[Kill, Wave, Vanish, Partition, Drain, LostCommand, RootCrash], 20);
     }
 }
+
+#[test]
+#[should_panic(expected = "the last item ran again")]
+fn open_bug_a_late_reader_reruns_the_items_of_a_successor() {
+    let item = format!("{} on pool(size: 1) | sha256()", command("part{n}", ""));
+    let parts = format!("try {{ (x: range(4) | each(n => {{ {item} }}, width: 1) | unlines()) }} on engine()");
+    story(&format!(
+        r#"let parts = {parts}; let all = if parts.ok {{ parts.x }} else {{ "" | bytes() }}; all | write("data")"#
+    ))
+    .with(lend)
+    .tell_once(|run| {
+        run.until(|run| run.starts("part1") == 1);
+        run.wait_ms(500);
+        let owner = run.host("parts");
+        run.kill(owner);
+        run.finish();
+
+        assert_eq!(run.starts("part3"), 1, "the last item ran again");
+    });
+}

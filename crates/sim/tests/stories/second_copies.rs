@@ -56,6 +56,28 @@ fn a_lost_holder_takes_nothing_back_if_machines_are_known_not_to_last() {
 }
 
 #[test]
+fn readers_do_not_wait_out_the_lease_of_a_silent_holder() {
+    for is_back in [false, true] {
+        after_makers(BARRIER, SPOT).tell(|run| {
+            let holder = holders(run)[0];
+            run.freeze(holder);
+            run.let_exit("gate");
+            run.keep_running("late");
+            run.wait_ms(4000);
+            assert!(run.staged("data") > 1600 && run.engines_lost() == 0, "{}", run.staged("data"));
+            if is_back {
+                run.thaw(holder)
+            } else {
+                run.kill(holder)
+            }
+            run.finish();
+
+            assert_eq!(run.most_starts(), 1);
+        });
+    }
+}
+
+#[test]
 fn nothing_is_copied_without_a_loss_unless_machines_are_so_brief_that_it_pays() {
     for (machine_life, is_copied) in [(None, false), (Some(Duration::from_secs(1 << 40)), false), (SPOT, true)] {
         after_makers(BARRIER, machine_life).tell(|run| {

@@ -31,6 +31,36 @@ fn shards_that_wait_see_one_build_whichever_engine_dies() {
     }
 }
 
+/// The reader starts only after `go`, so nothing but a second copy can save what was made.
+#[test]
+fn a_holder_whose_output_has_a_second_copy_is_lost_at_no_cost() {
+    let folder = Folder::new();
+    let body = r#"
+        let made = range(2) | each(n => sh('''
+            tally made > /dev/null; hold make; head -c 8900000 /dev/urandom > part$N; cksum part$N
+        ''', env: { N: n }, keep: ["part*"]) on engine(), width: 2)
+        let gate = sh("hold go", after: [made.status | count()])
+        let read = sh("cksum part*", files: made.files, after: [gate.status]) on engine()
+        concat(made.stdout, read) | write("sums")"#;
+    let mut run = folder.start_body(body, "--machine-life 10ms --lease 1h");
+    run.until_held("make", 2);
+    folder.release("make");
+    run.until_held("go", 1);
+    // The first few kilobytes of each go to the root. The last chunk is about half a megabyte.
+    run.status_where("both holders have both outputs", |status| {
+        let held = |it: &serde_json::Value| ["buffered_bytes", "spooled_bytes"].map(|of| it[of].as_u64().unwrap());
+        let engines = status["engines"].as_array().into_iter().flatten();
+        engines.filter(|it| held(it).iter().sum::<u64>() >= 2 * 8_900_000 - 100_000).count() == 2
+    });
+    let holder = run.engine("made[0]/sh", 1);
+    run.lose(&holder);
+    folder.release("go");
+    run.succeeds();
+
+    let sums = Vec::from_iter(folder.text("sums").lines().map(String::from));
+    assert_eq!((folder.tally("made"), sums.len(), &sums[..2]), (2, 4, &sums[2..]));
+}
+
 #[test]
 fn each_consumer_of_a_shuffle_gets_its_own_parts() {
     let folder = Folder::new();

@@ -244,6 +244,7 @@ impl Shelf {
         let holders = Vec::from_iter(self.lines.elsewhere.keys().copied().filter(|holder| holder.id != engine));
         holders.into_iter().for_each(|holder| self.tell(holder, Note::Silent(engine)));
         self.bypass(engine);
+        self.claim_from_partner_of(engine);
     }
 
     /// Takes a silent engine out of long lines. If it wakes, it asks here for what it was waiting for, and joins anew.

@@ -45,8 +45,8 @@ pub(super) struct Cover {
     children: BTreeMap<EngineId, Child>,
     /// Who has been told to keep each chunk.
     keepers: BTreeMap<ChunkName, Peer>,
-    /// For chunks whose lender is gone, those who have yet to say whether they have a copy.
-    claims: BTreeMap<ChunkName, Vec<EngineId>>,
+    /// For chunks whose lender is gone or silent, those who have yet to say whether they have a copy.
+    claims: BTreeMap<ChunkName, BTreeSet<EngineId>>,
     review_at: Option<Time>,
     reviewed_at: Time,
     /// When chunks or children last came or went.
@@ -150,8 +150,8 @@ impl Shelf {
                 continue;
             };
             let exposure = lenders.entry(lender.peer.id).or_default();
-            let is_coming_here = entry.fetch != Fetch::No;
-            if !is_coming_here && entry.address.is_none() && !self.cover.keepers.contains_key(&name) {
+            let is_moving = entry.fetch != Fetch::No || self.cover.is_claiming(name);
+            if !is_moving && entry.address.is_none() && !self.cover.keepers.contains_key(&name) {
                 exposure.names.push(name);
                 exposure.bytes += entry.span.length;
             }
@@ -215,20 +215,33 @@ impl Shelf {
         let readers = (entry.shared || entry.is_spread).then(|| self.detours.may_have(name)).into_iter().flatten();
         let readers = readers.filter(|it| self.cover.children.contains_key(&it.id) && Some(it.id) != lender);
         let asked = BTreeSet::from_iter(readers.take(CLAIMED_READERS_MAX).chain(self.cover.keepers.remove(&name)));
-        if asked.is_empty() {
-            return false;
-        }
         (entry.lender, entry.recalled) = (None, false);
-        self.cover.claims.insert(name, asked.iter().map(|it| it.id).collect());
-        asked.into_iter().for_each(|to| self.tell(to, Note::Claim(name)));
-        true
+        asked.into_iter().for_each(|to| self.ask_for_copy(to, name));
+        self.cover.is_claiming(name)
+    }
+
+    /// Readers needn't wait out the lease of a child that is late in renewing it. It stays the lender unless the claim is granted.
+    pub(super) fn claim_from_partner_of(&mut self, silent: EngineId) {
+        let covered = self.cover.keepers.iter().filter(|(name, _)| self.is_lender(silent, **name));
+        for (name, keeper) in Vec::from_iter(covered.map(|(&name, &keeper)| (name, keeper))) {
+            self.cover.keepers.remove(&name);
+            self.ask_for_copy(keeper, name);
+        }
+    }
+
+    fn ask_for_copy(&mut self, to: Peer, name: ChunkName) {
+        if self.cover.claims.entry(name).or_default().insert(to.id) {
+            self.tell(to, Note::Claim(name));
+        }
     }
 
     pub(super) fn on_refused_claim(&mut self, from: EngineId, name: ChunkName) {
         let Some(asked) = self.cover.claims.get_mut(&name) else { return };
-        asked.retain(|&it| it != from);
-        if asked.is_empty() {
-            self.lose_lender(name);
+        asked.remove(&from);
+        match (asked.is_empty(), self.entries[&name].lender) {
+            (true, None) => self.lose_lender(name),
+            (true, Some(_)) => _ = self.cover.claims.remove(&name),
+            (false, _) => {}
         }
     }
 
@@ -239,7 +252,10 @@ impl Shelf {
             return self.on_refused_claim(from.id, name);
         }
         self.cover.claims.remove(&name);
-        self.entries.entry(name).and_modify(|it| it.lender = Some(Party { peer: from, loans: 1, taken: false }));
+        let entry = self.entries.get_mut(&name).expect("it is claimed");
+        entry.recalled = false;
+        let silent = entry.lender.replace(Party { peer: from, loans: 1, taken: false });
+        silent.into_iter().for_each(|it| self.tell(it.peer, Note::Release { name, loans: it.loans }));
         self.news.push(super::News::Claimed(from.id));
         self.set_holder(name, from);
         self.touch(name);
