@@ -49,7 +49,8 @@ seconds late, and 4 runs in 19 still lost their takers.
 
 `check/bystanders.rs` lets the oracle say what waits for what. Its first form failed 10 of 3,000 seeds with only kills. Some were its own mistake,
 and the rest are its three exceptions: a producer that had left when its reader was lost, a finished hand-off that has an `each`, and
-[a late reader](bugs/late-reader-reruns-successors-items.md).
+[a late reader](bugs/late-reader-reruns-successors-items.md). It also needs ample memory, since lineage gives way where there are only
+kilobytes, and then every later item runs again.
 
 ## What is left
 

@@ -18,6 +18,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 const INPUT_BYTES_MAX: u64 = 16 << 10;
+const AMPLE_WORK_BYTES: u64 = 64 << 20;
 const STRIKES_MAX: u64 = 6;
 
 /// The pure built-ins.
@@ -196,6 +197,8 @@ pub struct Scenario {
     /// The longest that a command works beyond what its script says.
     pub extra_work_max: Duration,
     pub waits_for: Option<WaitsFor>,
+    /// Whether it is a random program with memory enough for the lineage of every item. A story has `waits_for`.
+    pub spares_bystanders: bool,
 }
 
 impl Scenario {
@@ -256,6 +259,7 @@ impl Scenario {
             unfreezable_percent: dice.one_of([0, 0, 0, 30]),
             extra_work_max,
             waits_for: None,
+            spares_bystanders: options.program.is_none() && settings.limits.work_bytes == AMPLE_WORK_BYTES,
             seed,
             program,
             arguments,
@@ -335,7 +339,7 @@ pub fn draw_program(seed: u64, options: &Options) -> (Limits, Generated) {
     let limits = Limits {
         buffer_bytes: dice.magnitude(chunk..=chunk * 128),
         // Half of all runs are short of memory, so that items and calls wait, and built-ins spill.
-        work_bytes: if memory.percent(50) { memory.magnitude(4 << 10..=1 << 20) } else { 64 << 20 },
+        work_bytes: if memory.percent(50) { memory.magnitude(4 << 10..=1 << 20) } else { AMPLE_WORK_BYTES },
         resident_bytes: u64::MAX,
         held_bytes_max: 1 << 40,
         spool_bytes: 1 << 30,

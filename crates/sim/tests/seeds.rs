@@ -50,7 +50,7 @@ fn every_promise_holds_while_faults_hit() {
 fn lost_engines_cost_bystanders_nothing() {
     let options = Options { hazards: [Hazard::Kill, Hazard::Wave, Hazard::Vanish].into(), ..Options::default() };
     let tally = assert_all_pass(0..400, &options, "--faults kill,wave,vanish");
-    assert!(tally["commands spared by losses"] > 400);
+    assert!(tally["commands spared by losses"] > 200);
 }
 
 /// In the first an `each` is replayed for one output after its other is acknowledged. In the second a `live` command

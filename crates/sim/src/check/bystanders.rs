@@ -1,4 +1,4 @@
-//! In any program, a lost engine costs nothing to a *bystander*: a command that it hasn't touched, and that waits for none which
+//! In a random program, a lost engine costs nothing to a *bystander*: a command that it hasn't touched, and that waits for none which
 //! ran again. [`super::Losses`] counts each start, but has to be told what waits for what. Here the oracle works that out.
 
 use super::{Check, Effort, Failure};
@@ -44,7 +44,8 @@ fn touched(effort: &Effort, root: EngineId, passed: usize) -> BTreeSet<EngineId>
 /// Gives how many there were, in a run whose only faults were lost engines.
 pub fn bystanders(scenario: &Scenario, history: &History, effort: &Effort, root: EngineId) -> Result<usize, Failure> {
     let is_loss = |it: &Hazard| matches!(it, Hazard::Kill | Hazard::Wave | Hazard::Vanish);
-    if effort.disturbed || effort.is_resumed || effort.strikes.is_empty() || !effort.strikes.iter().all(is_loss) {
+    let has_only_losses = !effort.disturbed && !effort.strikes.is_empty() && effort.strikes.iter().all(is_loss);
+    if !scenario.spares_bystanders || effort.is_resumed || !has_only_losses {
         return Ok(0);
     }
     // The oracle follows what depends on a rejected attempt. Any other that was replaced takes back just as much.
