@@ -27,10 +27,6 @@ Only the last was built. The others were compared by reasoning.
 | A silent holder? | Its chunks are claimed when its lease is overdue, which is after 3 s of the 10. |
 | With no loss and no setting? | No timer runs and nothing is sent. A reader that has cached a shared chunk is still asked for it. |
 
-## Figures
-
-FIGURES
-
 ## Wrong guesses
 
 **`churn-shuffle` had not got worse with lineage.** A kill either hits a maker's engine while takers run, or doesn't, at about even odds. So
