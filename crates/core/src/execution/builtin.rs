@@ -57,8 +57,6 @@ pub(crate) struct BuiltinRun {
     /// Its place among the built-ins that may be asked to shed.
     idle_ticket: Option<u64>,
     is_shedding: bool,
-    /// Whether it starts and ends at once, as the fetch of a local file does. There is one of those for each item.
-    blocks_only_on_data: bool,
     /// For its next step, while the input to that is read from the spool.
     reserved: Option<Reserved>,
     /// What its last step took without having announced it.
@@ -135,8 +133,7 @@ impl Execution {
         }
         let (generation, node) = (self.outbox.new_id(), &self.nodes[id]);
         // Only what touches the world outside needs to know who it is.
-        let blocks_only_on_data = name == Hidden::Fetch.name() && args[0].as_bytes().is_empty();
-        let known = cost == Cost::Blocking && !blocks_only_on_data;
+        let known = cost == Cost::Blocking;
         let unstarted = Unstarted {
             start,
             plan: node.plan.clone(),
@@ -174,12 +171,11 @@ impl Execution {
             promised: self.budget.promised.charge(0),
             idle_ticket: None,
             is_shedding: false,
-            blocks_only_on_data,
             reserved: None,
             unforeseen_bytes: 0,
         };
         self.nodes[id].state = State::Builtin(Box::new(run));
-        self.perform(id, Work::Start(Box::new(unstarted)), !known, self.reserve(0, 0))?;
+        self.perform(id, Work::Start(Box::new(unstarted)), cost != Cost::Blocking, self.reserve(0, 0))?;
         self.run_builtin(id)
     }
 
@@ -288,8 +284,7 @@ impl Execution {
             _ => vec![Input::Room],
         };
         let small = small && self.builtin(id).unforeseen_bytes < INLINE_UNFORESEEN_BYTES_MAX;
-        let is_quick_end = self.builtin(id).blocks_only_on_data && matches!(inputs[..], [Input::End]);
-        let inline = cost == Cost::Light || (cost == Cost::Heavy && small) || is_quick_end;
+        let inline = cost == Cost::Light || (cost == Cost::Heavy && small);
         if inline && cost == Cost::Heavy {
             room = room.min(INLINE_BYTES_MAX);
         } else if !inline && wants == Want::Room {
