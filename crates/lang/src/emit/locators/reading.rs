@@ -5,7 +5,7 @@ use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::local_paths::LocalPaths;
 use crate::emit::{runs_once, walk};
-use offshoot_graph::{Expr, Location, Op, Place, Value, WireId};
+use offshoot_graph::{CommandOption, Expr, Location, Op, Place, Value, WireId};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -229,14 +229,18 @@ impl<'a> Search<'a> {
     /// Whether it is an `each` of commands, which must see its files' sizes before it reads any of them.
     fn may_start_largest_first(&self, graph: usize, reader: Reader) -> bool {
         let Reader::Node { node, port: 0 } = reader else { return false };
-        let Op::Each { body, width, stop_early: None, .. } = &self.wiring.node((graph, node)).op else { return false };
+        let Op::Each { body, width, weight, stop_early: None, .. } = &self.wiring.node((graph, node)).op else {
+            return false;
+        };
         let (mut seen, mut pending, mut has_command) = (BTreeSet::from([*body]), vec![*body], false);
         while let Some(id) = pending.pop() {
             for node in &self.wiring.graphs[id as usize].nodes {
                 if runs_once(&node.op) {
                     return false;
                 }
-                has_command |= matches!(node.op, Op::Command(_));
+                // A worker's items are too many and too brief to pay for a step each.
+                has_command |=
+                    matches!(&node.op, Op::Command(it) if weight.is_some() || !it.has(CommandOption::Worker));
                 pending.extend(walk::bodies(&node.op).into_iter().filter(|&body| seen.insert(body)));
             }
         }
