@@ -10,6 +10,7 @@ mod keeping;
 mod lead;
 mod lineage;
 mod linking;
+pub(super) mod nearness;
 mod opening;
 mod parking;
 pub(super) mod ranking;

@@ -34,6 +34,9 @@ impl Execution {
         }
         let subgraph = self.subgraph(id);
         let hand_off = self.placement.hand_off(subgraph, home);
+        if self.placement.is_pooled(hand_off) {
+            self.placement.set_near(hand_off, super::each::nearness::holder_of_inputs(self, id));
+        }
         self.await_pooled_inputs(id, hand_off);
         self.attach(id, hand_off);
     }

@@ -163,7 +163,11 @@ impl Execution {
     pub(super) fn follow_pooled_input(&mut self, stream: StreamId) {
         let Some(readers) = self.pooled_readers.get(&stream) else { return };
         for hand_off in Vec::from_iter(readers.iter().copied()) {
-            self.placement.set_supply(hand_off, self.supply_of(self.hand_offs[hand_off]));
+            let (id, is_waiting) = (self.hand_offs[hand_off], self.placement.delegate_of(hand_off).is_none());
+            if is_waiting && self.streams.head(stream).ended() {
+                self.placement.set_near(hand_off, super::each::nearness::holder_of_inputs(self, id));
+            }
+            self.placement.set_supply(hand_off, self.supply_of(id));
         }
     }
 }

@@ -101,6 +101,8 @@ pub(super) struct HandOff {
     /// In a pool: what it needs, and where each failure of its command was.
     pub pool_needs: Needs,
     pub failed_on: Vec<EngineId>,
+    /// In a pool: the engine that has most of its input.
+    pub near: Option<EngineId>,
     /// In a pool: its lane, until its turn is over, and whether that turn has yet to come.
     pub lane: Option<u64>,
     pub is_queued: bool,
@@ -154,6 +156,7 @@ impl Placement {
             ran_short: false,
             pool_needs,
             failed_on: Vec::new(),
+            near: None,
             lane: None,
             is_queued: false,
             recall: Recall::No,

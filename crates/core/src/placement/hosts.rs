@@ -1,4 +1,4 @@
-//! How slow each host is, and which work is kept off the slow ones. A wrong figure costs only time.
+//! How slow each host is, which work is kept off the slow ones, and which of equals has its input. A wrong figure costs only time.
 
 use super::pools::{Pool, PoolLifetime};
 use super::{HandOffId, Placement};
@@ -14,6 +14,8 @@ const RATIO_MAX: f32 = 10.0;
 const SLACK: f32 = 1.05;
 /// How far down a queue it looks for work that suits a slow host.
 const CANDIDATES_MAX: usize = 64;
+/// Hosts whose figures are this close count as equal.
+const EQUAL_SLOWNESS: f32 = 1.1;
 
 /// In milliseconds on a usual host, in bytes, or in the program's own unit. Neither is negative.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -92,6 +94,26 @@ impl Placement {
         free.sort_by(|one, other| one.0.total_cmp(&other.0));
         let mut slots = free.into_iter().flat_map(|(slowness, slots)| std::iter::repeat_n(slowness, slots));
         slots.nth(ahead + pool.waiting.len()).map_or(1.0, |slowness| slowness / self.least_slowness(pool))
+    }
+
+    pub fn set_near(&mut self, id: HandOffId, engine: Option<EngineId>) {
+        self.hand_offs[id].near = engine;
+    }
+
+    /// Of the free members that are as good as the `chosen` one: that which has the item's input, or else one on its host.
+    pub(super) fn nearest_equal(&self, pool: &Pool, id: HandOffId, chosen: EngineId) -> EngineId {
+        let item = &self.hand_offs[id];
+        let Some(holder) = item.near.and_then(|engine| self.children.get(&engine)).map(|it| it.peer) else {
+            return chosen;
+        };
+        let (busy, slowness) = (pool.members[&chosen].lanes.len(), self.slowness_of(chosen) * EQUAL_SLOWNESS);
+        let equals = pool.free_members(item).take(CANDIDATES_MAX).take_while(|it| pool.members[it].lanes.len() <= busy);
+        let distance =
+            |engine: &EngineId| (*engine != holder.id, self.children[engine].peer.address.ip() != holder.address.ip());
+        std::iter::once(chosen)
+            .chain(equals.filter(|&it| self.slowness_of(it) <= slowness))
+            .min_by_key(distance)
+            .unwrap_or(chosen)
     }
 
     fn earliest_if_waiting(&self, pool: &Pool) -> Option<HandOffId> {

@@ -439,7 +439,7 @@ impl Placement {
                 self.requeue(hand_off);
             }
             let Some((hand_off, engine)) = self.next_placement(id) else { break };
-            let lane = self.outbox.new_id();
+            let (engine, lane) = (self.nearest_equal(&self.pools[id], hand_off, engine), self.outbox.new_id());
             self.enter_lane(id, hand_off, engine, lane);
         }
         self.serve_early_users(id);

@@ -39,6 +39,11 @@ impl Streams {
         self.shelf.locate(trace.name, trace.span)
     }
 
+    /// The engines that made the first chunks of a stream which are held by reference, each with the length of one.
+    pub fn lenders(&self, id: StreamId) -> impl Iterator<Item = (crate::EngineId, u64)> {
+        self.streams[id].buffer.references_from(0).map(|(_, it)| (it.name.engine, it.span.length))
+    }
+
     pub fn refer_to(&mut self, trace: Trace) -> Option<Reference> {
         (self.locate(trace) != Whereabouts::Gone).then(|| self.shelf.refer(trace.name, trace.shared))
     }

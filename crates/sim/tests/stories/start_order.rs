@@ -199,3 +199,20 @@ fn no_slot_stays_idle_for_100_ms_beside_an_item_that_could_run() {
         }
     }
 }
+
+/// Four chains of three, of uneven lengths, on a pool with slots to spare.
+#[test]
+fn an_item_runs_on_the_free_engine_that_has_its_input() {
+    let program = r#"let built = range(12) | each((n, before) => {
+            let made = exec(["work-{n}", "prelude=900", "head=900", "works_ms={100 + n * 170}"], files: before, keep: ["kept*"]) on pool(size: 8)
+            made.files
+        }, label: n => "{n}", after: n => if n > 3 { ["{n - 4}"] } else { [] }, width: 8)
+        exec(["sum"], files: built) on engine() | write("data")"#;
+    story(program).tell(|run| {
+        run.until(|run| !run.outcomes().is_empty());
+        let hosts = |n: u64| run.hosts(&format!("built[{n}]/made/exec"));
+        // Word that a result has ended may pass word that its slot is free, and no item waits for a place.
+        let near = (4..12).filter(|&n| hosts(n).len() == 1 && hosts(n) == hosts(n - 4)).count();
+        assert!(near >= 6, "{near} of 8");
+    });
+}
