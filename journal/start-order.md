@@ -54,5 +54,27 @@ for the rest. And an `each` that told its pool of its last items while it held s
 
 A first run can't tell a slow host from long items, so its guess is shrunk by twelve usual items. A host is known by its address.
 
-**Left.** `weight`, and files' sizes. Holding a file means spooling its body, so a listing should come first, and each item read its body when it
-starts. Only the root's outermost `each` steps learn. Nothing prefers the host that has the data.
+## Weights, sizes and inner steps
+
+**Files.** To hold a file would mean to spool its body. Objects already reach an `each` as locators, so local files now do too, if its body has a command, and each item
+reads its own. The `each` then sees the whole listing.
+
+| Order for files | Verdict |
+|---|---|
+| The largest first, always | Not built. A lane takes only rising numbers, so most files would no longer be sent ahead, and every result would wait in the spool |
+| Input order, but a file passes others once it is a quarter of the work that each place has left | Chosen. The end is still largest first, and even files never change their order |
+
+**What it costs.** Each item has a fetch and the scope around it. With 3,000 files of 2 and 150 KB and `cksum` on a pool of 4, three runs side by side on a busy machine, the root took 3.6 to
+4.1 CPU-seconds against 2.6 to 2.9, and wrote 9 MB of journal against 3. The run took 17 to 26% longer. The guess was that three trips to a worker thread were to blame, but with only one it took
+3.8 to 4.2 (*Start and end the fetch of a local file on the engine's own thread*, reverted). The profile is flat: it is two more nodes and their checkpoints. A worker's items, which are the
+briefest, get their files as before. To spare other small files, an `each` would need two bodies, with and without the fetch.
+
+**Inner steps.** An `each` is known by its name with the items around it left blank, and those are hashed into each item's key. A hand-off gets the lengths inside it with its plans, and
+returns what it has seen when it ends. Playing both orders through means nothing for the items of many runs of one `each`, so there it is enough that one took twice the mean, and 0.3 s.
+
+**The spool.** See [start-order-passes-spool](bugs/start-order-passes-spool.md).
+
+**Near the data.** Among a pool's free members that are no busier and within a tenth as fast, an item takes the one that made most of its input. A full pool has only one free slot at a
+time, so this helps where a graph is narrow. Only the simulator has shown it, and no time was measured. `on engine()` still goes by load alone.
+
+**Idle slots.** A story runs 40 uneven items through five shapes of pool, with no measure, a wrong one and a right one, and fails if a slot is idle for 100 ms while an item has yet to start.
