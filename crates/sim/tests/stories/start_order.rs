@@ -208,7 +208,7 @@ fn an_item_runs_on_the_free_engine_that_has_its_input() {
             made.files
         }, label: n => "{n}", after: n => if n > 3 { ["{n - 4}"] } else { [] }, width: 8)
         exec(["sum"], files: built) on engine() | write("data")"#;
-    story(program).tell(|run| {
+    story(program).with(|it| it.settings.limits.lend_bytes_min = 1).tell(|run| {
         run.until(|run| !run.outcomes().is_empty());
         let hosts = |n: u64| run.hosts(&format!("built[{n}]/made/exec"));
         // Word that a result has ended may pass word that its slot is free, and no item waits for a place.
