@@ -94,8 +94,8 @@ pub fn gather(program: &Program, arguments: &[Value], base: Option<&Path>) -> Re
             (_, variable) => std::env::var_os(variable).is_some(),
         };
         if is_here {
-            let secret = read_one(&place, base.unwrap_or(Path::new(""))).map_err(|why| wrong(name, why))?;
-            sent.insert(place, String::from_utf8(secret).map_err(|_| wrong(name, "only UTF-8 text can be sent"))?);
+            let secret = read_text(&place, base.unwrap_or(Path::new(""))).map_err(|why| wrong(name, why))?;
+            sent.insert(place, secret);
         } else {
             absent.push(place);
         }
@@ -134,6 +134,14 @@ pub fn check(program: &Program, arguments: &[Value], sent: &Sent) -> Result<()> 
         let (name, _) = parameter.ok_or_else(|| wrong(place, "no parameter of type `Secret` names this place"))?;
         checked(secret.clone().into()).map(drop).map_err(|why| wrong(name, why))
     })
+}
+
+/// For a secret that is to be sent. No error repeats what isn't a place, which may be the secret itself.
+pub fn read_text(place: &str, base: &Path) -> std::result::Result<String, String> {
+    if !place.starts_with("env:") && !place.starts_with("file:") {
+        return Err("a secret is given as env:VARIABLE or file:PATH".into());
+    }
+    String::from_utf8(read_one(place, base)?).map_err(|_| "only UTF-8 text can be sent".into())
 }
 
 fn read_one(place: &str, base: &Path) -> std::result::Result<Vec<u8>, String> {

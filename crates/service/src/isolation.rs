@@ -34,7 +34,11 @@ fn parse_grant(text: &str) -> Result<Grant, String> {
         Some((team, place)) if !team.starts_with('/') && !team.contains("://") => (Some(team.into()), place),
         _ => (None, text),
     };
-    let names = match Location::parse(place.as_bytes())? {
+    Ok(Grant { team, names: names_of_place(place)? })
+}
+
+pub fn names_of_place(place: &str) -> Result<Vec<String>, String> {
+    Ok(match Location::parse(place.as_bytes())? {
         Location::Object(url) if url.key.contains(['*', '?', '[', '\\']) => {
             return Err("a prefix has no wildcards".into());
         }
@@ -49,8 +53,7 @@ fn parse_grant(text: &str) -> Result<Grant, String> {
             }
             _ => return Err("expected a folder's absolute path, s3://BUCKET/PREFIX or http://ADDRESS:PORT".into()),
         },
-    };
-    Ok(Grant { team, names })
+    })
 }
 
 fn parse_secret_grant(text: &str) -> Result<Grant, String> {
@@ -104,6 +107,11 @@ impl TeamOptions {
 
 /// Fails if a team would be given what the service keeps for itself, or for all teams.
 pub fn check_grants(options: &ServeOptions) -> Result {
+    check_more_grants(options, Vec::new(), &[])
+}
+
+/// The same with more that it keeps, and more that it gives.
+pub fn check_more_grants(options: &ServeOptions, kept: Vec<(&str, PathBuf)>, given: &[String]) -> Result {
     let own = [
         ("--data", Some(options.data.clone())),
         ("--state", options.state.as_ref().map(PathBuf::from)),
@@ -117,14 +125,14 @@ pub fn check_grants(options: &ServeOptions) -> Result {
         ("--secrets-key-file", options.secrets_key_file.clone()),
         ("--tls-key", options.tls_key.clone()),
     ];
-    for (option, path) in own.into_iter().filter_map(|(option, path)| Some((option, path?))) {
+    for (option, path) in own.into_iter().filter_map(|(option, path)| Some((option, path?))).chain(kept) {
         let path = match Location::is_object(path.as_os_str().as_encoded_bytes()) {
             true => path,
             false => offshoot_storage::confinement::destination(
                 &std::path::absolute(path).map_err(Error::cannot(format!("find the {option}")))?,
             ),
         };
-        let mut places = options.teams.allow.iter().flat_map(|grant| &grant.names);
+        let mut places = options.teams.allow.iter().flat_map(|grant| &grant.names).chain(given);
         if let Some(place) = places.rfind(|place| path.starts_with(place) || Path::new(place).starts_with(&path)) {
             return Err(Error::Invalid(format!("--allow names `{place}`, which overlaps the service's own {option}")));
         }

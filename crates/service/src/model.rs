@@ -2,6 +2,7 @@
 
 use offshoot_core::Status;
 use offshoot_lang::render::{Cluster, Edge, Line, Part, Picture};
+use offshoot_pipelines::Trigger;
 use offshoot_run::GivenOptions;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,6 +68,9 @@ pub struct Submission {
     /// A stored one has this in place of `parameters`, until they are asked for.
     #[serde(skip)]
     pub encrypted_parameters: String,
+    /// No request can give it.
+    #[serde(skip)]
+    pub trigger: Option<Trigger>,
 }
 
 /// What a submitter's machine adds to a submission.
@@ -89,6 +93,8 @@ pub struct Origin {
 const ORIGIN_OPTION: &str = "(origin)";
 /// So are encrypted parameters. An earlier release refuses to run a submission with it.
 const PARAMETERS_OPTION: &str = "(parameters)";
+/// The same holds for a trigger. An earlier release would give a fork's run the team's places.
+const TRIGGER_OPTION: &str = "(trigger)";
 
 /// How a new run differs from the one whose submission it repeats.
 #[derive(Default, Deserialize, ToSchema)]
@@ -196,6 +202,9 @@ impl Submission {
         if !self.encrypted_parameters.is_empty() {
             stored.options.insert(PARAMETERS_OPTION.into(), self.encrypted_parameters.clone());
         }
+        stored
+            .options
+            .extend(self.trigger.as_ref().map(|it| (TRIGGER_OPTION.into(), serde_json::json!(it).to_string())));
         serde_json::to_string(&stored).expect("a submission is plain data")
     }
 
@@ -204,7 +213,8 @@ impl Submission {
             let mut stored: Self = serde_json::from_str(json)?;
             let origin = stored.options.remove(ORIGIN_OPTION).map(|json| serde_json::from_str(&json)).transpose()?;
             let encrypted_parameters = stored.options.remove(PARAMETERS_OPTION).unwrap_or_default();
-            Ok(Self { origin: origin.unwrap_or_default(), encrypted_parameters, ..stored })
+            let trigger = stored.options.remove(TRIGGER_OPTION).map(|json| serde_json::from_str(&json)).transpose()?;
+            Ok(Self { origin: origin.unwrap_or_default(), encrypted_parameters, trigger, ..stored })
         };
         read().map_err(crate::Error::cannot("read the queue's database"))
     }
@@ -280,6 +290,9 @@ pub struct Run {
     pub group: Option<String>,
     #[serde(default)]
     pub labels: BTreeMap<String, String>,
+    /// What has started a pipeline's run: `pipeline`, `kind`, `repository`, `ref`, `commit`, `base`, `number`, `is_fork` and `is_protected`.
+    #[schema(value_type = Option<Object>)]
+    pub trigger: Option<Trigger>,
     /// A later run of its group that has started, or has cancelled it. It can't be resumed then.
     pub superseded_by: Option<String>,
     pub status: RunStatus,

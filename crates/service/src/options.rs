@@ -37,6 +37,9 @@ pub struct ServeOptions {
     /// Replicas have replaced standbys. With --database it has no effect
     #[arg(long, hide = true, value_parser = parse_duration)]
     pub take_over_after: Option<Duration>,
+    /// Build the repositories that this TOML file lists, and tell their forges. Changes count at once
+    #[arg(long, value_name = "FILE")]
+    pub pipelines: Option<PathBuf>,
     /// Where each run that ends is sent, in a POST
     #[arg(long, value_name = "URL", env = WEBHOOK_VARIABLE, hide_env_values = true, value_parser = parse_web_url)]
     pub webhook: Option<reqwest::Url>,
@@ -53,6 +56,9 @@ pub struct ServeOptions {
     /// The URL at which people reach the service, for `run_url()` [default: the one that a run was submitted to]
     #[arg(long, value_name = "URL", value_parser = parse_web_url, help_heading = "Access")]
     pub public_url: Option<reqwest::Url>,
+    /// That of `listen`, once it is bound.
+    #[arg(skip)]
+    pub own_url: String,
     /// The server's certificate chain, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "Access")]
     pub tls_cert: Option<PathBuf>,
@@ -141,6 +147,11 @@ pub struct ServeOptions {
 impl ServeOptions {
     pub(crate) fn cache_place(&self) -> PathBuf {
         self.cache.clone().unwrap_or_else(|| self.data.join("cache"))
+    }
+
+    /// No request says where such a run was submitted to.
+    pub(crate) fn url_for_pipelines(&self) -> String {
+        self.public_url.as_ref().map_or_else(|| self.own_url.clone(), ToString::to_string)
     }
 
     pub fn takes_runs(&self) -> bool {

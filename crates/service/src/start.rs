@@ -48,6 +48,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
     let close = async { if let Some(queue) = started.get() { queue.close().await } else { Ok(()) } };
     until_stopped(close, async {
         let listener = Listener::bind(options.listen, options.tls_cert.as_deref().zip(options.tls_key.as_deref()))?;
+        options.own_url = listener.url();
         let _lock;
         (options.data, _lock) = lock_data(&options.data, "service")?;
         crate::isolation::check_grants(&options)?;
@@ -66,6 +67,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
             log!("the token is in {}", own.display());
         }
         let teams = Teams::of(&tokens, &queue).await?;
+        queue.start_pipelines().await;
         ready(&listener.url());
         listener.serve(App::new(Runs::Queue(queue), tokens, teams, registry, executable)).await
     })

@@ -5,7 +5,7 @@ use crate::tokens::{Holder, Known, Listed, Right, Tokens};
 use crate::{Error, Result, ServeOptions};
 use tokio::sync::Mutex;
 
-const SEVERAL_TEAMS_ADVICE: &str = "Start the service with --isolate to keep teams apart, or with \
+pub const SEVERAL_TEAMS_ADVICE: &str = "Start the service with --isolate to keep teams apart, or with \
     --teams-trust-each-other if each may read the others' runs, secrets and tokens";
 
 #[derive(Default)]

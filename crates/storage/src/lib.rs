@@ -54,6 +54,7 @@ pub use sinks::stored::StoredStream;
 pub use sinks::{
     OWN_STDOUT_VARIABLE, PipeReader, hand_pipe_over, mend_own_stdout, own_stdout_start, restart_own_stdout,
 };
+pub use sources::git::remote as git;
 pub use status::{
     OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
     stdout_offset, written_paths,

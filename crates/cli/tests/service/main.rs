@@ -25,6 +25,7 @@ mod old_runs;
 mod own_folder;
 mod own_network;
 mod page;
+mod pipelines;
 #[path = "../places/mod.rs"]
 mod places;
 mod printing;

@@ -29,5 +29,6 @@ pub async fn answer(
     Json(Decision { name, approve, comment }): Json<Decision>,
 ) -> Result<Json<Approval>> {
     let verdict = if approve { Verdict::Approved } else { Verdict::Rejected };
+    app.runs.queue()?.check_approver(&id, &holder.name).await?;
     app.runs.queue()?.answer(id, name, verdict, holder.name, comment).await.map(Json)
 }

@@ -76,13 +76,13 @@ pub async fn rerun(
     headers: HeaderMap,
     Json(rerun): Json<Rerun>,
 ) -> Accepted {
-    let (queue, owner) = (
+    let (queue, mut owner) = (
         app.runs.queue()?,
         Owner { token_hash: holder.hash.to_string(), name: holder.name.clone(), team: holder.team.clone() },
     );
-    let mut submission = queue.rerun(id, rerun, &owner).await?;
+    let mut submission = queue.rerun(id, rerun, &mut owner).await?;
     submission.service_url = service_url(&queue.options, &headers);
-    accept(&app, holder, &headers, Request::Submit(submission)).await
+    accept(&app, Holder { team: owner.team, ..holder }, &headers, Request::Submit(submission)).await
 }
 
 /// Take over a run whose state is in object storage

@@ -1,10 +1,11 @@
-//! The HTTP API. Every path but the page's own files needs a token.
+//! The HTTP API. Every path but the page's own files and the hooks needs a token.
 
 mod approvals;
 mod cache;
 mod control;
 mod follow;
 mod growth;
+mod hooks;
 mod inputs;
 mod inspect;
 mod listener;
@@ -61,6 +62,8 @@ pub struct App {
     growth: growth::Growth,
     executable: PathBuf,
     writes: Semaphore,
+    /// Apart from those, since anyone can send one.
+    hooks: Semaphore,
     inspections: Semaphore,
     downloads: Arc<Semaphore>,
 }
@@ -78,6 +81,7 @@ impl App {
             growth: Default::default(),
             executable,
             writes,
+            hooks: Semaphore::new(WRITES_AT_ONCE_MAX),
             inspections,
             downloads: Semaphore::new(DOWNLOADS_AT_ONCE_MAX).into(),
         }
@@ -119,6 +123,7 @@ fn router(app: App) -> Router {
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
         .layer(middleware::from_fn_with_state(app.clone(), admit))
         .merge(page::router())
+        .route("/v1/hooks/{name}", post(hooks::hook))
         .layer(middleware::map_response_with_state(app.clone(), finish))
         .with_state(app)
 }

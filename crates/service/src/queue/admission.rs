@@ -4,6 +4,7 @@ use super::{Queue, labels, local_paths, persist};
 use crate::model::Submission;
 use crate::{Error, Result, ServeOptions, blocking};
 use offshoot_graph::{Program, Release, Value};
+use offshoot_pipelines::RESERVED_PREFIX;
 use offshoot_treatment::Registry;
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -14,9 +15,12 @@ const NAME_BYTES_MAX: usize = 200;
 const FILE_NAME_BYTES_MAX: usize = 255;
 /// Parameters end up in commands' arguments and variables, for each of which Linux allows 128 KiB.
 const WORDS_BYTES_MAX: usize = 100 << 10;
+/// An `event` may list every file of a repository.
+const TRIGGERED_WORDS_BYTES_MAX: usize = 4 << 20;
 
 pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Program> {
     check_names(submission).map_err(Error::Invalid)?;
+    check_not_reserved(submission)?;
     labels::check(&submission.labels)?;
     check_words(submission, &queue.options)?;
     queue.uploads.check(team, submission)?;
@@ -30,6 +34,16 @@ pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Progr
         check_movable(submission, &program, &arguments, &queue.options.shared_path)?;
     }
     Ok(program)
+}
+
+fn check_not_reserved(submission: &Submission) -> Result {
+    let mut names = submission.group.iter().chain(submission.options.get("cache-scope"));
+    if submission.trigger.is_none() && names.any(|name| name.starts_with(RESERVED_PREFIX)) {
+        return Err(Error::Invalid(format!(
+            "only a pipeline's run has a group or a scope that starts with `{RESERVED_PREFIX}`"
+        )));
+    }
+    Ok(())
 }
 
 /// Any replica may start a run, and any other may finish it.
@@ -89,10 +103,11 @@ fn check_names(
 fn check_words(submission: &Submission, service: &ServeOptions) -> Result {
     let options = submission.given_options()?;
     let words: Vec<_> = options.words().chain(submission.arguments()).collect();
-    if words.iter().map(String::len).sum::<usize>() > WORDS_BYTES_MAX {
+    let bytes_max = if submission.trigger.is_some() { TRIGGERED_WORDS_BYTES_MAX } else { WORDS_BYTES_MAX };
+    if words.iter().map(String::len).sum::<usize>() > bytes_max {
         return Err(Error::Invalid(format!(
             "parameters and options may hold at most {} KiB together",
-            WORDS_BYTES_MAX >> 10
+            bytes_max >> 10
         )));
     }
     if words.iter().any(|word| word.contains('\0')) {
@@ -132,7 +147,7 @@ pub async fn stored_program(queue: &Arc<Queue>, id: &str) -> Option<Program> {
 }
 
 /// Resolves `.` and `..`. `None` if the path leaves its folder.
-fn plain_name(path: &str) -> Option<String> {
+pub fn plain_name(path: &str) -> Option<String> {
     let mut parts = Vec::new();
     for part in Path::new(path).components() {
         match part {

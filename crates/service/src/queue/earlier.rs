@@ -36,16 +36,35 @@ impl Queue {
         self: &Arc<Self>,
         id: String,
         Rerun { parameters, mut secrets, reuse }: Rerun,
-        owner: &Owner,
+        owner: &mut Owner,
     ) -> Result<Submission> {
-        let run = self.run_of_team(&id, &owner.team).await?;
+        // Without isolation, any token can resume a pipeline's run too.
+        let of_pipeline =
+            self.run(&id).await.ok().filter(|run| run.trigger.is_some() && !self.options.teams.isolation.isolate);
+        let run = self.run_of_team(&id, of_pipeline.as_ref().map_or(&owner.team, |run| &run.team)).await?;
         let (earlier, kept) =
             self.database.read(move |db| Ok((rows::submission(db, &id)?, rows::secrets(db, &id)?))).await?;
         let earlier = earlier.ok_or_else(|| Error::Conflict("another service has this run's submission".into()))?;
-        let earlier = match self.keys.decrypt_parameters(&run.id, earlier.clone()) {
+        let mut earlier = match self.keys.decrypt_parameters(&run.id, earlier.clone()) {
             Err(_) if parameters.is_some() => Submission { encrypted_parameters: String::new(), ..earlier },
             decrypted => decrypted?,
         };
+        if let Some(trigger) = earlier.trigger.take() {
+            if secrets.is_empty() && parameters.as_ref().is_none_or(|given| *given == earlier.parameters) {
+                owner.team.clone_from(&run.team);
+                return Ok(Submission {
+                    reuse: reuse.then(|| run.id.clone()),
+                    ..self.build_again(&run, trigger).await?
+                });
+            } else if trigger.is_fork {
+                return Err(Error::Invalid(
+                    "a fork's run can be repeated only as it was, or it would be the team's own".into(),
+                ));
+            }
+            self.run_of_team(&run.id, &owner.team).await?;
+            earlier.group = None;
+            earlier.options.remove("cache-scope");
+        }
         // Other parameters could send a secret anywhere.
         let mut kept = if run.owner == owner.name {
             self.keys.secrets_sent_by(owner, self.is_known_by_name(owner).await?, &run.id, &kept)?

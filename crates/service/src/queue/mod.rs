@@ -20,6 +20,7 @@ mod older_runs;
 mod opening;
 mod pairing;
 mod parameters;
+mod pipelines;
 mod reasons;
 mod recent_parts;
 mod repeats;
@@ -99,6 +100,7 @@ pub struct Queue {
     pub uploads: Uploads,
     webhook: Option<Webhook>,
     watches: watches::Watches,
+    pipelines: Option<pipelines::Pipelines>,
     database: Database,
     lookups: lookups::Lookups,
     /// This start's name in the database. It is empty if there are no replicas, so that the next start has its claims.
@@ -163,6 +165,7 @@ struct Affected {
 impl Queue {
     /// Carries on where the last service stopped. The caller holds the lock on `options.data`, which is absolute.
     pub async fn start(options: ServeOptions, registry: Arc<Registry>, executable: PathBuf) -> Result<Arc<Self>> {
+        let pipelines = pipelines::Pipelines::of(&options)?;
         let (settings, changes) = (options.clone(), Signals::default());
         let keys = Arc::new(blocking(move || Keys::load(&settings)).await?);
         // In this order, so that a wrong URL leaves an earlier release's queue as it was.
@@ -186,6 +189,7 @@ impl Queue {
             uploads: Uploads::open(&options)?,
             webhook: Webhook::of(&options)?,
             watches: Default::default(),
+            pipelines,
             room: Room::new(&options.data),
             options,
             registry,
@@ -315,6 +319,16 @@ impl Queue {
 
     /// Returns once the run is on disk. Also says whether it is new, and not a repeat of an earlier request.
     pub async fn accept(self: &Arc<Self>, request: Request, owner: Owner, key: Option<Key>) -> Result<(Run, bool)> {
+        self.accept_with(request, owner, key, None).await
+    }
+
+    async fn accept_with(
+        self: &Arc<Self>,
+        request: Request,
+        owner: Owner,
+        key: Option<Key>,
+        intake: Option<pipelines::Intake>,
+    ) -> Result<(Run, bool)> {
         let (digest, has_parameters, sought) = (request.digest(), request.has_parameters(), key.clone());
         if let Some(row) = self.database.read(move |db| rows::with_key(db, sought.as_ref())).await? {
             return Ok((self.answer_repeat(row, &digest, request.upload(), request.supersedes()).await?, false));
@@ -324,7 +338,9 @@ impl Queue {
         }
         let request = Arc::new(request);
         let (queue, checked, team) = (self.clone(), request.clone(), owner.team.clone());
+        let is_refused = intake.as_ref().is_some_and(|intake| intake.refusal.is_some());
         blocking(move || match &*checked {
+            _ if is_refused => Ok(()),
             Request::Submit(submission) => admission::check(submission, &team, &queue).map(drop),
             Request::TakeOver(TakeOver { state }) => {
                 holds_run(state)?.then_some(()).ok_or(Error::Invalid(format!("`{state}` holds no run")))?;
@@ -351,6 +367,7 @@ impl Queue {
         // A run that can start at once then takes the replicas' common lock only once.
         let may_start = self.is_shared() && !self.has_backlog.load(Ordering::Relaxed) && !self.room.is_full().await;
         let claimer = may_start.then(|| self.clone());
+        let queue = self.clone();
         let insert = move |db: &dyn Db, _: &str| {
             if has_parameters && parameters::may_withhold_digests(db)? {
                 new.digest = parameters::WITHHELD.into();
@@ -358,6 +375,7 @@ impl Queue {
             let (row, is_new) = rows::insert(db, new, queued_max)?;
             // Only now, since a request with the same key may just have been accepted.
             refusal.filter(|_| is_new).map_or(Ok(()), Err)?;
+            let row = intake.filter(|_| is_new).map_or(Ok(row.clone()), |intake| intake.carry_out(db, &queue, row))?;
             let cancelled = if is_new && supersedes { groups::cancel_older(db, &replica, &row)? } else { Vec::new() };
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
@@ -374,6 +392,9 @@ impl Queue {
         }
         self.metrics.accepted.inc();
         self.watches.news.notify_one();
+        if is_refused {
+            self.after_ending(Status::Invalid);
+        }
         self.note_place(&row.run).await?;
         if supersedes {
             self.note_supersession(&row).await?;
@@ -461,6 +482,7 @@ impl Queue {
             }
             Request::TakeOver(_) => Default::default(),
         };
+        let trigger = if let Request::Submit(submission) = request { submission.trigger.clone() } else { None };
         let (name, state_url, submission) = match request {
             Request::Submit(submission) => (
                 submission.name.as_ref().unwrap_or(&submission.program).clone(),
@@ -469,7 +491,7 @@ impl Queue {
             ),
             Request::TakeOver(TakeOver { state }) => (state.clone(), Some(state.trim_end_matches('/').into()), None),
         };
-        let secrets = self.keys.encrypt_secrets(&id, secrets, &owner.token_hash)?;
+        let (secrets, team) = (self.keys.encrypt_secrets(&id, secrets, &owner.token_hash)?, owner.team.clone());
         Ok(NewRun {
             id,
             key,
@@ -484,7 +506,8 @@ impl Queue {
             group,
             noted_number: 0,
             labels,
-            audiences: self.audiences(),
+            audiences: self.audiences_of(trigger.as_ref(), &team),
+            trigger,
         })
     }
 

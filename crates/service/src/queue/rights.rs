@@ -12,7 +12,7 @@ use std::path::Path;
 impl Queue {
     /// What is exposed on another machine is that machine's choice. A root that tells no rights may have any.
     pub(super) fn has_withdrawn_rights(&self, run: &Run, root: &Endpoint, is_here: bool) -> bool {
-        let Some(allowed) = self.options.teams.confinement_of(&run.team) else { return false };
+        let Some(allowed) = self.confinement_of(run) else { return false };
         let Some(mut own) = root.confinement.clone() else { return true };
         // Every root adds the run's own folder.
         let work = RunFolder::at(run.id.clone().into()).work();

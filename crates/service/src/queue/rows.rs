@@ -117,6 +117,7 @@ pub struct NewRun {
     /// The latest number that its group's note has.
     pub noted_number: u64,
     pub labels: Labels,
+    pub trigger: Option<offshoot_pipelines::Trigger>,
     /// Those that watch it.
     pub audiences: Vec<Audience>,
 }
@@ -156,6 +157,7 @@ fn read(record: &Record) -> Result<Row> {
         priority: record.get("priority")?,
         group: record.get("group_name")?,
         labels: from_json(&record.get::<String>("labels")?)?,
+        trigger: record.get::<Option<String>>("triggered_by")?.as_deref().map(from_json).transpose()?,
         superseded_by: record.get("superseded_by")?,
         status: record.get("status")?,
         waits_for: record.get("waits_for")?,
@@ -287,6 +289,7 @@ pub fn with_key(db: &dyn Db, key: Option<&Key>) -> Result<Option<Row>> {
 pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> {
     let NewRun { id, key, digest, name, owner, state_url, submission, secrets, parts, priority, group, .. } = new;
     let (noted_number, labels) = (new.noted_number, json!(new.labels).to_string());
+    let trigger = new.trigger.map(|trigger| json!(trigger).to_string());
     if let Some(earlier) = with_key(db, key.as_ref())? {
         return Ok((earlier, false));
     }
@@ -297,8 +300,8 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name, release, group_number, labels)
-        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14) RETURNING *";
+        priority, group_name, release, group_number, labels, triggered_by)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15) RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
     let number = group.as_ref().map(|it| groups::next_number(db, &owner.team, it, noted_number, now)).transpose()?;
     let row = one(
@@ -306,7 +309,7 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
         sql,
         values![
             id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, number,
-            labels
+            labels, trigger
         ],
     )?;
     labels::index(db, &row)?;
@@ -318,6 +321,12 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
         db.execute("INSERT INTO submissions VALUES (?1, ?2)", values![id, json])?;
     }
     Ok((row, true))
+}
+
+/// Ends a run that has just been inserted.
+pub fn refuse(db: &dyn Db, id: &str, why: &str) -> Result<Row> {
+    let sql = "UPDATE runs SET status = 'invalid', message = ?2, finished_at = ?3 WHERE id = ?1 RETURNING *";
+    one(db, sql, values![id, why.replace('\0', "\u{fffd}"), db.now()?])
 }
 
 /// Two roots of one run would fence each other.

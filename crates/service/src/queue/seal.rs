@@ -83,6 +83,7 @@ impl Noted {
         if is_a_copy {
             log!("the queue in `{}` is a copy or a restored backup, so its open runs go no further", data.display());
             rows::mark_restored(db)?;
+            super::pipelines::forget_heads(db)?;
         }
         let identity = make(&data.join(FOLDER)).map_err(Error::cannot_write("seal the queue"))?;
         let noted = Self { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };

@@ -35,7 +35,7 @@ impl Queue {
             term: row.term_in_store(),
             prefix: options.state.clone(),
             has_replicas: self.is_shared(),
-            confinement: options.teams.confinement_of(&run.team),
+            confinement: self.confinement_of(run),
             allowed_secrets: options.teams.secrets_allowed_to(&run.team),
             secret_keys: self.keys.for_run(&run.id),
             memory_max: options.memory_max,

@@ -4,13 +4,14 @@
 //! replica has it, and another takes it when that one is gone. It only reads the run, so it adds no rule to recovery.
 
 use super::database::{Db, values};
-use super::{Queue, log_failure, persist, webhook};
+use super::{Queue, log_failure, persist, pipelines, webhook};
 use crate::Result;
 use crate::changes::Listener;
 use crate::http::{Growth, Source};
 use crate::model::{Run, RunStatus};
 use futures::future::OptionFuture;
 use offshoot_engine::reporting::Report;
+use offshoot_pipelines::Trigger;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,7 @@ const IS_FREE: &str =
 #[serde(rename_all = "snake_case")]
 pub enum Audience {
     Webhook,
+    Forge,
 }
 
 #[derive(Default)]
@@ -60,8 +62,15 @@ pub fn forget(db: &dyn Db, id: &str) -> Result {
 
 impl Queue {
     /// Those that this replica can tell.
-    pub(super) fn audiences(&self) -> Vec<Audience> {
-        Vec::from_iter(self.webhook.as_ref().filter(|it| it.wants_events()).map(|_| Audience::Webhook))
+    fn audiences(&self) -> Vec<Audience> {
+        let webhook = self.webhook.as_ref().filter(|it| it.wants_events()).map(|_| Audience::Webhook);
+        webhook.into_iter().chain(self.pipelines.as_ref().map(|_| Audience::Forge)).collect()
+    }
+
+    pub(super) fn audiences_of(&self, trigger: Option<&Trigger>, team: &str) -> Vec<Audience> {
+        let pipeline = trigger.and_then(|trigger| self.pipeline_of(trigger, team).ok());
+        let has_forge = pipeline.is_some_and(|it| it.forge.is_some() && it.token_file.is_some());
+        self.audiences().into_iter().filter(|&audience| audience != Audience::Forge || has_forge).collect()
     }
 }
 
@@ -100,6 +109,7 @@ async fn carry_out(queue: Arc<Queue>, id: String, audience: Audience, earlier: O
     let mut watch = Watch { queue: queue.clone(), id: id.clone(), audience, changes, growth: None, pause: PAUSE_MIN };
     match audience {
         Audience::Webhook => webhook::tell_events(&mut watch).await,
+        Audience::Forge => pipelines::tell_forge(&mut watch).await,
     };
     let (key, mut tasks) = ((id, audience), queue.watches.tasks.lock());
     if tasks.get(&key).is_some_and(|task| task.id() == tokio::task::id()) {
@@ -141,6 +151,21 @@ impl Watch {
     pub async fn run(&self) -> Option<Run> {
         self.progress::<Value>().await?;
         persist(|| self.queue.row_if_any(&self.id)).await.map(|row| row.run)
+    }
+
+    /// Call it after telling what a later word replaces. If another replica has had the watch meanwhile, this one may have
+    /// undone its work, so the watch begins anew.
+    pub async fn redo_unless_own(&self) -> Option<()> {
+        if self.progress::<Value>().await.is_some() {
+            return Some(());
+        }
+        let write = || {
+            let sql = "UPDATE watches SET is_open = TRUE, replica = NULL WHERE id = ?1 AND audience = ?2";
+            let values = values![self.id, self.audience].clone();
+            self.queue.database.write(move |db| db.execute(sql, &values))
+        };
+        persist(write).await;
+        None
     }
 
     /// Call it when all that is known of `run` has been told. It returns once there may be more.

@@ -21,7 +21,7 @@ const PROJECT: &str = r#"
     git init -q -b main ../team/app.git; cp ../Makefile ../team/app.git
     (cd ../team/app.git; git add .; git -c user.name=test -c user.email=test@localhost commit -q -m first)
     cp test.sh ..; cd ../tools
-    script : announce cloud ctest curl deploy post-status pytest
+    script : announce cloud ctest curl deploy pytest
     script cat encode xz
     script 'cat before > /dev/null & cat after > /dev/null; wait; echo 95' score
     script 'mkdir out; cp *.png out' render

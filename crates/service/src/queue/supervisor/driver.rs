@@ -179,7 +179,7 @@ impl Driver for Supervisor {
     }
 
     fn bar(&self) -> Option<String> {
-        self.row.is_moved.then(|| moving::CANNOT_GO_ON.into())
+        self.row.is_moved.then(|| moving::CANNOT_GO_ON.into()).or(self.queue.bar_to(self.row.run.trigger.as_ref()))
     }
 
     async fn run_root(&mut self, mode: StartMode) -> RootEnd {

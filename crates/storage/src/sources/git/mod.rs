@@ -5,7 +5,7 @@
 mod fetch;
 mod lfs;
 mod mirror;
-mod remote;
+pub mod remote;
 mod trace;
 
 use super::READ_BYTES_MAX;

@@ -50,14 +50,18 @@ pub struct Login {
 
 impl Login {
     /// The secret is a token, or `USER:PASSWORD`.
-    pub fn of_secret(root: &Root, secret: &Value) -> Result<Option<Self>> {
+    pub(super) fn of_secret(root: &Root, secret: &Value) -> Result<Option<Self>> {
         let Some(place) = secret.as_slice().first() else { return Ok(None) };
         let text = root.secrets.get().and_then(|secrets| str::from_utf8(secrets.get(place.as_bytes())?).ok());
         let Some(text) = text.map(str::trim).filter(|text| !text.contains(char::is_control)) else {
             return fail(format!("the secret `{}` must be one line: a token, or `USER:PASSWORD`", place.to_text()));
         };
+        Ok(Some(Self::of(text)))
+    }
+
+    fn of(text: &str) -> Self {
         let (user, password) = text.split_once(':').unwrap_or((TOKEN_USER, text));
-        Ok(Some(Self { user: user.into(), password: password.into() }))
+        Self { user: user.into(), password: password.into() }
     }
 }
 
@@ -118,7 +122,18 @@ pub fn with_retries<T>(mut once: impl FnMut() -> Result<T, Failure>) -> Result<T
 }
 
 impl Remote {
-    pub fn named(root: &Root, address: &str, login: Option<Login>) -> Result<Self> {
+    /// A relative path starts at `base`.
+    pub fn outside_a_run(address: &str, base: &Path, token: Option<String>) -> Result<Self, String> {
+        let remote = if is_path(address) { Self::at(&base.join(address).to_string_lossy()) } else { Self::at(address) };
+        Ok(Self { login: token.as_deref().map(Login::of), ..remote.map_err(in_words)? })
+    }
+
+    /// What a command prints, in one try.
+    pub fn output(&self, git: &mut Command) -> Result<Vec<u8>, String> {
+        self.run(git).map_err(in_words)
+    }
+
+    pub(super) fn named(root: &Root, address: &str, login: Option<Login>) -> Result<Self> {
         let remote = match address.trim() {
             "" => return fail("`read_git` needs the address of a repository"),
             path if is_path(path) => Self::at(&root.locate_for_reading(path.as_bytes())?.to_string_lossy())?,
@@ -299,6 +314,10 @@ impl Remote {
         let words = why.split(' ').map(|it| it.split_once('?').filter(|_| it.contains("://")).map_or(it, |it| it.0));
         Fault::Failed(format!("can't read the repository `{}`: {}", self.url, Vec::from_iter(words).join(" ")))
     }
+}
+
+fn in_words(fault: Fault) -> String {
+    crate::Error::from(fault).to_string()
 }
 
 fn pin_addresses(url: &Url) -> Result<Option<String>> {

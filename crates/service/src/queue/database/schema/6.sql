@@ -8,6 +8,10 @@ CREATE TABLE watches (
     PRIMARY KEY (id, audience)
 ) STRICT;
 CREATE INDEX watches_open ON watches (audience) WHERE is_open;
+-- In JSON, what has started a pipeline's run. Only the service sets it.
+ALTER TABLE runs ADD COLUMN triggered_by TEXT;
+-- See `heads.rs`.
+CREATE TABLE heads (pipeline TEXT NOT NULL, name TEXT NOT NULL, json TEXT NOT NULL, PRIMARY KEY (pipeline, name)) STRICT;
 
 -- Its number in its group. A run that an earlier release accepted has none, and goes by `submitted_at`.
 ALTER TABLE runs ADD COLUMN group_number INTEGER;

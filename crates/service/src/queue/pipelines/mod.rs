@@ -1,0 +1,190 @@
+//! Gives [pipelines](offshoot_pipelines) this service's queue. Their runs are accepted as any other, and then only watched.
+
+mod heads;
+mod intake;
+mod polling;
+mod statuses;
+mod submitting;
+
+pub use heads::{Move, forget_heads};
+pub use statuses::tell_forge;
+
+use super::Queue;
+use super::database::Db;
+use super::rows::{self, Row};
+use crate::model::Run;
+use crate::{Error, Result, ServeOptions, blocking, client, isolation, teams};
+use offshoot_graph::Confinement;
+use offshoot_pipelines::{Pipeline, Trigger};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+const FORK_NEEDS_ISOLATION: &str = "a fork's pull request runs only at a service with --isolate";
+
+pub struct Pipelines {
+    file: PathBuf,
+    loaded: Mutex<Loaded>,
+    /// By a pipeline's key. Whoever fetches into its mirror holds it.
+    turns: Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+#[derive(Default)]
+struct Loaded {
+    /// The last that was sound.
+    text: Option<String>,
+    pipelines: Vec<Arc<Pipeline>>,
+    /// By origin.
+    clients: HashMap<String, reqwest::Client>,
+    complaint: Option<String>,
+}
+
+/// What goes with a pipeline's run in the transaction that accepts it.
+pub struct Intake {
+    pub head: Move,
+    /// It ends as `invalid` for this reason, so that the forge can show it.
+    pub refusal: Option<String>,
+}
+
+impl Intake {
+    /// For the run that has just been inserted.
+    pub fn carry_out(mut self, db: &dyn Db, queue: &Queue, row: Row) -> Result<Row> {
+        self.head.to.run = Some(row.run.id.clone());
+        self.head.make(db)?;
+        let Some(why) = self.refusal else { return Ok(row) };
+        let ended = rows::refuse(db, &row.run.id, &why)?;
+        queue.note_ending(db, &ended).map(|()| ended)
+    }
+}
+
+impl Pipelines {
+    pub fn of(options: &ServeOptions) -> Result<Option<Self>> {
+        let Some(file) = &options.pipelines else { return Ok(None) };
+        let file = std::path::absolute(file).map_err(Error::cannot("find the --pipelines"))?;
+        let pipelines = Self { file, loaded: Default::default(), turns: Default::default() };
+        pipelines.load(options).map_err(Error::Invalid)?;
+        Ok(Some(pipelines))
+    }
+
+    /// Says whether the file has changed. It blocks.
+    fn load(&self, options: &ServeOptions) -> Result<bool, String> {
+        let text = std::fs::read_to_string(&self.file)
+            .map_err(|error| format!("cannot read `{}`: {error}", self.file.display()))?;
+        if self.loaded.lock().text.as_ref() == Some(&text) {
+            return Ok(false);
+        }
+        let judge = |pipeline: &Pipeline, earlier: &[Pipeline]| judge(options, &self.file, pipeline, earlier);
+        let pipelines = offshoot_pipelines::parse(&text, &self.file, &isolation::names_of_place, &judge)?;
+        let mut loaded = self.loaded.lock();
+        (loaded.text, loaded.pipelines) = (Some(text), pipelines.into_iter().map(Arc::new).collect());
+        Ok(true)
+    }
+
+    /// A bad file leaves the pipelines as they were. It blocks.
+    fn reload(&self, options: &ServeOptions) {
+        let loaded = self.load(options);
+        let earlier = std::mem::replace(&mut self.loaded.lock().complaint, loaded.clone().err());
+        match loaded {
+            Ok(true) => log!("the pipelines in `{}` have changed", self.file.display()),
+            Err(why) if earlier.as_ref() != Some(&why) => log!("the earlier pipelines stay: {why}"),
+            _ => {}
+        }
+    }
+
+    fn all(&self) -> Vec<Arc<Pipeline>> {
+        self.loaded.lock().pipelines.clone()
+    }
+
+    fn client(&self, pipeline: &Pipeline) -> Result<reqwest::Client> {
+        let url = pipeline.api_url.as_ref().ok_or_else(|| Error::Failed("the pipeline has no `api_url`".into()))?;
+        let (origin, mut loaded) = (url.origin().ascii_serialization(), self.loaded.lock());
+        if !loaded.clients.contains_key(&origin) {
+            // A time-out doesn't drop an HTTP/2 connection, so one that has stalled would be used for ever.
+            let builder =
+                client::builder_for(url, None)?.redirect(reqwest::redirect::Policy::none()).pool_max_idle_per_host(0);
+            loaded.clients.insert(origin.clone(), builder.build().map_err(Error::cannot("use a forge"))?);
+        }
+        Ok(loaded.clients[&origin].clone())
+    }
+
+    async fn turn(&self, pipeline: &Pipeline) -> tokio::sync::OwnedMutexGuard<()> {
+        let turn = self.turns.lock().entry(pipeline.key()).or_default().clone();
+        turn.lock_owned().await
+    }
+}
+
+fn judge(options: &ServeOptions, file: &Path, pipeline: &Pipeline, earlier: &[Pipeline]) -> Result<(), String> {
+    let all = || earlier.iter().chain([pipeline]);
+    if !pipeline.places.is_empty() && !options.teams.isolation.isolate {
+        return Err("`allow` needs a service with --isolate".into());
+    }
+    let mut names = all().filter_map(|it| it.given_team.as_ref());
+    if let Some(first) = names.next().filter(|_| !options.teams.may_be_several())
+        && let Some(second) = names.find(|name| *name != first)
+    {
+        return Err(format!("the pipelines name the teams `{first}` and `{second}`. {}", teams::SEVERAL_TEAMS_ADVICE));
+    }
+    let keys = all().flat_map(Pipeline::key_files).map(|path| ("file with a pipeline's key", path));
+    let places = Vec::from_iter(all().flat_map(|it| it.places.clone()));
+    isolation::check_more_grants(options, keys.chain([("--pipelines", file.into())]).collect(), &places)
+        .map_err(|it| it.to_string())
+}
+
+impl Queue {
+    /// As the file has it at this moment.
+    pub async fn pipeline_named(self: &Arc<Self>, name: &str) -> Option<Arc<Pipeline>> {
+        self.reload_pipelines().await;
+        self.pipelines.as_ref()?.all().into_iter().find(|pipeline| pipeline.name == name)
+    }
+
+    async fn reload_pipelines(self: &Arc<Self>) {
+        let queue = self.clone();
+        _ = blocking(move || Ok(queue.pipelines.as_ref().map(|it| it.reload(&queue.options)))).await;
+    }
+
+    fn pipelines(&self) -> Result<&Pipelines> {
+        self.pipelines.as_ref().ok_or_else(|| Error::Conflict("this service has no --pipelines".into()))
+    }
+
+    /// Its name may since have gone to another repository or team, which gives it nothing.
+    pub(super) fn pipeline_of(&self, trigger: &Trigger, team: &str) -> Result<Arc<Pipeline>> {
+        let is_its = |it: &Arc<Pipeline>| {
+            it.name == trigger.pipeline && it.repository == trigger.repository && it.team() == team
+        };
+        let gone = || Error::Conflict(format!("the run's pipeline `{}` has left the service's file", trigger.pipeline));
+        self.pipelines()?.all().into_iter().find(is_its).ok_or_else(gone)
+    }
+
+    pub(super) fn confinement_of(&self, run: &Run) -> Option<Confinement> {
+        let mut confinement = self.options.teams.confinement_of(&run.team)?;
+        let Some(trigger) = &run.trigger else { return Some(confinement) };
+        let pipeline = self.pipeline_of(trigger, &run.team).ok();
+        if trigger.is_fork {
+            // Its author can reach the forge anyway.
+            let forge = pipeline.and_then(|pipeline| pipeline.origin());
+            confinement.places.retain(|place| Some(place) == forge.as_ref());
+        } else if trigger.is_protected {
+            confinement.places.extend(pipeline.iter().flat_map(|pipeline| pipeline.places.clone()));
+        }
+        Some(confinement)
+    }
+
+    /// Why no root of such a run may start here.
+    pub(super) fn bar_to(&self, trigger: Option<&Trigger>) -> Option<String> {
+        (trigger?.is_fork && !self.options.teams.isolation.isolate).then(|| FORK_NEEDS_ISOLATION.into())
+    }
+
+    /// Besides what the program says.
+    pub async fn check_approver(&self, id: &str, name: &str) -> Result {
+        let run = self.run(id).await?;
+        let Some(trigger) = run.trigger.filter(|trigger| trigger.is_protected) else { return Ok(()) };
+        match &self.pipeline_of(&trigger, &run.team)?.approvers {
+            Some(names) if names.iter().all(|approver| approver != name) => Err(Error::Conflict(format!(
+                "`{name}` isn't among the `approvers` of the pipeline `{}`",
+                trigger.pipeline
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
