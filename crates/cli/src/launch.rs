@@ -42,6 +42,9 @@ impl Served {
             offshoot_storage::keep_to_shared_paths(shared);
             offshoot_engine::keep_to_few_threads();
         }
+        if briefing.as_ref().is_some_and(|briefing| briefing.forbids_commands) {
+            _ = offshoot_commands::FORBIDDEN.set("the service has --no-local-commands, so it can't run on the root");
+        }
         briefing.iter().try_for_each(Briefing::confine)?;
         Ok(briefing)
     }
@@ -144,7 +147,12 @@ impl Prepared {
         if let Some(allowed) = briefing.as_ref().and_then(|it| it.allowed_secrets.as_ref()) {
             offshoot_run::secrets::check_unsent(program, arguments, &sent, allowed)?;
         }
-        let secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
+        let mut secrets = offshoot_run::secrets::read(program, arguments, &record.working_directory, &sent)?;
+        let identity = briefing.as_ref().and_then(|it| it.identity_url.as_ref().zip(it.secret_keys.first()));
+        if let Some((url, key)) = identity.filter(|_| program.has_identity) {
+            offshoot_os::supervise::conceal_memory();
+            secrets.extend(offshoot_run::identity::secrets(url, key));
+        }
         // The root decides, but by then it has replaced any that is live. A service's has its key.
         if resumed && briefing.is_none() && self.ended.is_none() && !secrets.is_empty() {
             let note = offshoot_storage::secrets_note(state).map_err(Error::invalid)?;

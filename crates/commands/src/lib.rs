@@ -25,6 +25,9 @@ pub use runner::{GuardLease, Runner};
 pub use script::script_main;
 pub use workplace::clear_abandoned;
 
+/// Once it is set, to the reason, this process starts no command.
+pub static FORBIDDEN: std::sync::OnceLock<&str> = std::sync::OnceLock::new();
+
 fn mebibytes(bytes: u64) -> String {
     if bytes.is_multiple_of(1 << 20) { format!("{} MiB", bytes >> 20) } else { format!("{bytes} bytes") }
 }

@@ -1,6 +1,7 @@
 //! Every engine knows all of its run's secrets, since any may reach it as data. So text is masked where it is made.
 
 use bytes::Bytes;
+use offshoot_graph::identity;
 
 /// Hides all of a run's secrets in a text.
 pub type Mask = Box<dyn Fn(Bytes) -> Bytes + Send>;
@@ -9,6 +10,14 @@ pub type MakeMask = fn(&[Bytes]) -> Mask;
 /// Without one that is unknown. Engines have masked that, and `finally` must still be told how the run has ended.
 pub(crate) fn known(secrets: &crate::Secrets) -> Vec<Bytes> {
     secrets.values().filter(|value| *value != offshoot_graph::UNKNOWN_SECRET).cloned().collect()
+}
+
+/// What a command's `env` gets for a place.
+pub(crate) fn value_at(secrets: &crate::Secrets, place: &[u8]) -> Option<Bytes> {
+    match identity::audience(place) {
+        Some(audience) => secrets.get(identity::PLACE.as_bytes()).map(|ticket| identity::request(ticket, audience)),
+        None => secrets.get(place).cloned(),
+    }
 }
 
 pub(crate) struct KnownSecrets {

@@ -8,7 +8,14 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let args = vec![Expr::Const(Value::Int(1))];
     let node = Node { label: "one".into(), op: Op::Value, blocks: vec![], args, inputs: vec![], outputs: vec![0] };
     let graph = Graph { wires: vec![Shape::Block(Type::Int)], nodes: vec![node], ..Graph::default() };
-    let program = Program { graphs: vec![graph], main: 0, parameters: vec![], finally: None, is_recorded: false };
+    let program = Program {
+        graphs: vec![graph],
+        main: 0,
+        parameters: vec![],
+        finally: None,
+        is_recorded: false,
+        has_identity: false,
+    };
     let settings = Settings {
         again: Vec::new(),
         is_state_a_copy: false,

@@ -202,4 +202,6 @@ functions! {
         "The values, in the order of their keys."
     Entries Never ["entries<K, V>(map: Map<K, V>) -> List<{ key: K, value: V }>"]
         "The entries, in the order of their keys."
+    Identity Never ["identity(audience: String) -> Secret"]
+        "In a command's `env`, [a short-lived token](secrets.md#an-identity-in-place-of-a-key) from the run's service."
 }

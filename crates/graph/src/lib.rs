@@ -10,6 +10,7 @@ mod expr;
 mod failure;
 pub mod file;
 mod function;
+pub mod identity;
 mod image;
 pub mod item;
 pub mod json;

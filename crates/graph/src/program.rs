@@ -23,6 +23,9 @@ pub struct Program {
     /// A run has stored it with its arguments, so no lint refuses those.
     #[serde(skip)]
     pub is_recorded: bool,
+    /// It calls `identity`.
+    #[serde(skip)]
+    pub has_identity: bool,
 }
 
 impl Program {

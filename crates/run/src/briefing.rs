@@ -72,6 +72,9 @@ pub struct Briefing {
     /// The most that the operator allows, whatever the run's own options say.
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
+    /// Where the service gives tokens for `identity`, if the run may have any.
+    pub identity_url: Option<String>,
+    pub forbids_commands: bool,
     /// If the run is isolated. It leaves out the run's own folder.
     pub confinement: Option<offshoot_graph::Confinement>,
 }

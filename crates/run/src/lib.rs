@@ -9,6 +9,7 @@ mod error;
 pub mod failure_key;
 pub mod folder;
 pub mod group;
+pub mod identity;
 mod options;
 mod outcome;
 pub mod project;

@@ -23,6 +23,7 @@ pub mod model;
 mod options;
 mod outputs;
 mod packed_outputs;
+mod policy;
 mod queue;
 mod reports;
 mod reuse;

@@ -138,6 +138,8 @@ pub struct ServeOptions {
     pub releases: offshoot_orchestrator::Releases,
     #[command(flatten)]
     pub teams: crate::isolation::TeamOptions,
+    #[command(flatten)]
+    pub policy: crate::policy::Policy,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
     #[command(flatten)]
@@ -149,8 +151,8 @@ impl ServeOptions {
         self.cache.clone().unwrap_or_else(|| self.data.join("cache"))
     }
 
-    /// No request says where such a run was submitted to.
-    pub(crate) fn url_for_pipelines(&self) -> String {
+    /// For where no request says how the service is reached.
+    pub(crate) fn own_public_url(&self) -> String {
         self.public_url.as_ref().map_or_else(|| self.own_url.clone(), ToString::to_string)
     }
 

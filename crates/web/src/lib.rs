@@ -10,6 +10,16 @@ use reqwest::{Client, ClientBuilder, Url};
 
 const REDIRECTS_MAX: usize = 10;
 
+/// For the address that a run's own service has given. No address is closed to it, so it follows no redirect.
+pub fn client_for_service(url: &str) -> std::io::Result<Client> {
+    let builder =
+        Client::builder().redirect(Policy::none()).tls_backend_preconfigured(offshoot_trust::web_client_config(None)?);
+    let host = Url::parse(url).ok().and_then(|url| Some(url.host_str()?.trim_matches(['[', ']']).to_owned()));
+    let is_here =
+        host.is_some_and(|it| it == "localhost" || it.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback()));
+    if is_here { builder.no_proxy() } else { builder }.build().map_err(std::io::Error::other)
+}
+
 /// Its clients check where redirects and names lead. The URL that a request starts from needs [`check_url`].
 pub fn client_builder() -> std::io::Result<ClientBuilder> {
     let redirects = Policy::custom(|next| {

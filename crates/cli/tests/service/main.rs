@@ -14,6 +14,7 @@ mod faults;
 mod forgotten;
 mod groups;
 mod hindsight;
+mod identity;
 mod interruptions;
 mod lines;
 mod machine;
@@ -28,6 +29,7 @@ mod page;
 mod pipelines;
 #[path = "../places/mod.rs"]
 mod places;
+mod policy;
 mod printing;
 #[cfg(target_os = "linux")]
 mod quiet;

@@ -88,6 +88,8 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
         Err(format!("{name:?} can't be the name of an environment variable"))
     } else if spec.worker && (argvs.len() > 1 || !spec.step_settings.is_empty()) {
         Err("a worker is one program, and can't have steps".into())
+    } else if spec.worker && !spec.identities.is_empty() {
+        Err("a worker would outlive its token, so it can't have an `identity`".into())
     } else if cfg!(windows) && spec.stdin && argvs.len() > 1 {
         Err("Windows can't tell what a step has left of its input, so several `steps` can't have `stdin` there. \
              Give it in `files`"
@@ -308,7 +310,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
         (checkpoint::PIPE_VARIABLE.into(), Bytes::copy_from_slice(path_bytes(&path)))
     });
     let own = own.chain(call_pipe);
-    let given = attempt.spec.env_of(step).into_iter().map(|(name, value)| (name.into(), value));
+    let given = attempt.spec.env_of(step).into_iter().map(|(name, value)| (name.into(), attempt.given_for(value)));
     let env = Vec::from_iter(inherited.chain(own).chain(identifying(&attempt.spec, step)).chain(given));
     let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.

@@ -13,6 +13,7 @@ mod feeds;
 mod folder;
 mod gathering;
 mod given;
+mod identity;
 mod image;
 mod input;
 mod keep;
@@ -57,7 +58,7 @@ pub use spare_folders::SpareFolders;
 pub use worker::IdleWorkers;
 
 use crate::guard::{Guard, OpenAccount};
-use crate::mask::{SecretForms, masked};
+use crate::mask::masked;
 use crate::resources::Resources;
 use bytes::Bytes;
 use feeds::Feeds;
@@ -105,7 +106,7 @@ pub struct Attempt {
     guard: Arc<Guard>,
     resources: Arc<Resources>,
     events: Events,
-    secrets: Arc<SecretForms>,
+    secrets: identity::Hidden,
     modes: Arc<modes::Modes>,
     shared: OnceLock<shared::Use>,
     /// The snapshot among its `files`.
@@ -229,7 +230,7 @@ impl Attempt {
         let [stdout, stderr, files] = [(); 3].map(|()| mpsc::unbounded_channel());
         let (pipe_askers, pipe_reads) = spec.output_pipes.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let [allowed, interrupted, killed, abandoned, is_flawed, has_cut_service] = Default::default();
-        let secrets = resources.forms_of(&spec.hidden);
+        let secrets = identity::Hidden::new(resources.forms_of(&spec.hidden));
         let exited = (0..=spec.later_steps.len()).map(|_| SetOnce::new()).collect();
         let log_is_free = Notify::new();
         log_is_free.notify_one();
@@ -345,6 +346,7 @@ impl Attempt {
     }
 
     async fn run_in(self: &Arc<Self>, folder: &Folder, inbox: Inbox) -> Step<i64> {
+        crate::FORBIDDEN.get().map_or(Ok(()), |&why| Err(CommandOutcome::Trouble(why.into())))?;
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], pipe_reads, .. } = inbox;
         let emitted = emit::Patterns::new(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.glob.clone())?;
@@ -367,6 +369,7 @@ impl Attempt {
         Box::pin(self.mount(folder, mounted)).await?;
         let mut emitter = emit::Emitter::start(self, folder, emitted, &keep).await?;
         self.await_leave().await?;
+        Box::pin(self.get_tokens()).await?;
         // Until it had leave, an earlier attempt may still have been saving.
         let saver = Box::pin(checkpoint::Saver::start(self, folder, basis)).await?;
         Box::pin(self.note_given(folder)).await?;

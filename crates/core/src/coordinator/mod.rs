@@ -324,7 +324,7 @@ impl Coordinator {
             ToRoot::Unfreeze { id } => self.unfreeze(|engine, freeze| (engine, freeze) == (from.id, id)),
             ToRoot::Image { id, name } => self.on_image_question(from, id, name),
             ToRoot::Secrets { id, places } => {
-                let values = places.iter().map(|place| self.secrets.get(place).cloned()).collect();
+                let values = places.iter().map(|place| crate::masking::value_at(&self.secrets, place)).collect();
                 self.tell(from, FromRoot::Secrets { id, values });
             }
             ToRoot::CommandStarted { name, step_of, failed_step, begun } => {

@@ -270,12 +270,17 @@ impl Execution {
     pub(super) fn on_secrets(&mut self, command: u64, values: Option<Vec<Bytes>>) {
         let Some(id) = self.commands.node_of(command) else { return };
         let Some(values) = values else {
-            return self.check(id, Err(Fault::Failed("it uses a secret that the run wasn't given".into())));
+            let why =
+                "it uses a secret that the run wasn't given. Only a service gives an `identity`, and none to a fork";
+            return self.check(id, Err(Fault::Failed(why.into())));
         };
         let plan = self.nodes[id].plan.clone();
         let Op::Command(command) = &plan.steps[self.nodes[id].index].node.op else { unreachable!("it is a command") };
         let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
-        command.secret_values(spec).zip(&values).for_each(|(place, value)| *place = value.clone());
+        let is_identity = |(place, _): &(Bytes, &Bytes)| offshoot_graph::identity::audience(place).is_some();
+        let given =
+            command.secret_values(spec).zip(&values).map(|(place, it)| (std::mem::replace(place, it.clone()), it));
+        spec.identities = given.filter(is_identity).map(|(_, request)| request.clone()).collect();
         spec.secrets = values;
         self.ask_for_image(id);
     }

@@ -82,6 +82,9 @@ macro_rules! options {
             /// The values that must not reach the log or `stderr`: all of the run's secrets.
             #[serde(skip)]
             pub hidden: Vec<Bytes>,
+            /// Those of `secrets` that are [requests for tokens](crate::identity::request).
+            #[serde(skip)]
+            pub identities: Vec<Bytes>,
             /// Whether the graph reads `stdout`, `stderr` and `files`. An output that isn't read is never asked for.
             pub read: [bool; 3],
             /// The same for each of its `output_pipes`.

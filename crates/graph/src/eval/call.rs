@@ -39,6 +39,7 @@ pub(super) fn call<'a>(function: Function, args: Arguments<'_, 'a>, maker: Maker
         F::Lower => text::change_case(a.as_bytes(), <[u8]>::make_ascii_lowercase, char::to_lowercase, maker)?,
         F::Pad => text::pad(*a, b.as_int(), maker)?,
         F::Matches | F::Captures | F::ReplaceMatches => Pattern::compile(b.as_bytes())?.call(function, args, maker)?,
+        F::Identity => maker.concat([crate::identity::PLACE.as_bytes(), a.as_bytes()].into_iter())?,
         F::Parent => View::String(text::parent_and_name(a.as_bytes()).0),
         F::FileName => View::String(text::parent_and_name(a.as_bytes()).1),
         F::Stem => View::String(text::stem_and_extension(a.as_bytes()).0),

@@ -131,6 +131,7 @@ impl Checker<'_> {
             let checked = self.check_call(call, callee, &signature, arguments)?;
             return self.write_out(treatment, checked, call.span);
         }
+        self.has_identity |= callee == Callee::Function(Function::Identity);
         if !matches!(callee, Callee::Function(_)) {
             self.require_graph(call)?;
         }

@@ -105,6 +105,7 @@ struct Checker<'a> {
     /// The place of each `approval`, by its answer.
     approvals: std::collections::BTreeMap<crate::emit::Symbol, Span>,
     /// The place of each `playlist`, by its result.
+    has_identity: bool,
     playlists: std::collections::BTreeMap<crate::emit::Symbol, Span>,
     /// The values of statements in lambdas.
     statements: std::collections::HashSet<crate::emit::Symbol>,
@@ -145,6 +146,7 @@ pub fn check(
         tries: Default::default(),
         dropped: Default::default(),
         approvals: Default::default(),
+        has_identity: false,
         playlists: Default::default(),
         statements: Default::default(),
         assertions: Default::default(),
@@ -186,6 +188,7 @@ pub fn check(
             main: 0,
             parameters,
             is_recorded: !checker.diagnostics.wants_lints(),
+            has_identity: checker.has_identity,
         }),
         Err(why) => checker.fail(Diagnostic::unplaced(format!("the compiler has made a mistake: {why}"))),
     }

@@ -1,4 +1,4 @@
-//! The HTTP API. Every path but the page's own files and the hooks needs a token.
+//! The HTTP API. Every path but the page's own files, the hooks and those for identities needs a token.
 
 mod approvals;
 mod cache;
@@ -6,6 +6,7 @@ mod control;
 mod follow;
 mod growth;
 mod hooks;
+mod identity;
 mod inputs;
 mod inspect;
 mod listener;
@@ -123,6 +124,7 @@ fn router(app: App) -> Router {
         .layer(DefaultBodyLimit::max(REQUEST_BYTES_MAX))
         .layer(middleware::from_fn_with_state(app.clone(), admit))
         .merge(page::router())
+        .merge(identity::router())
         .route("/v1/hooks/{name}", post(hooks::hook))
         .layer(middleware::map_response_with_state(app.clone(), finish))
         .with_state(app)

@@ -25,6 +25,7 @@ pub fn check(submission: &Submission, team: &str, queue: &Queue) -> Result<Progr
     check_words(submission, &queue.options)?;
     queue.uploads.check(team, submission)?;
     let program = compile(submission, Release::CURRENT, &queue.registry)?;
+    queue.options.policy.admit(&submission.options, &program)?;
     let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).map_err(Error::Invalid)?;
     offshoot_run::secrets::check(&program, &arguments, &submission.secrets)?;
     if let Some(allowed) = queue.options.teams.secrets_allowed_to(team) {

@@ -8,6 +8,7 @@ mod default_tokens;
 mod earlier;
 mod expiry;
 mod groups;
+mod identity;
 mod key_notes;
 pub mod labels;
 mod lines;

@@ -67,6 +67,13 @@ impl Keys {
         [&in_file[..], &self.others].concat()
     }
 
+    /// Without those that only decrypt what is from before the `--secrets-key-file`.
+    pub fn in_use(&self) -> Vec<String> {
+        let mut tokens = self.tokens();
+        tokens.truncate((tokens.len() - self.others.len()).max(1));
+        tokens
+    }
+
     fn current(&self) -> impl Iterator<Item = RandomizedNonceKey> {
         let keys = self.tokens().into_iter().map(|token| blake3::derive_key(KEY_CONTEXT, token.as_bytes()));
         keys.map(|key| RandomizedNonceKey::new(&AES_256_GCM, &key).expect("it has 256 bits"))

@@ -69,7 +69,8 @@ impl Queue {
 
     pub(super) fn audiences_of(&self, trigger: Option<&Trigger>, team: &str) -> Vec<Audience> {
         let pipeline = trigger.and_then(|trigger| self.pipeline_of(trigger, team).ok());
-        let has_forge = pipeline.is_some_and(|it| it.forge.is_some() && it.token_file.is_some());
+        // A file that is being saved may lack it for a moment.
+        let has_forge = trigger.is_some() && pipeline.is_none_or(|it| it.forge.is_some() && it.token_file.is_some());
         self.audiences().into_iter().filter(|&audience| audience != Audience::Forge || has_forge).collect()
     }
 }

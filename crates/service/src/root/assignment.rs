@@ -56,6 +56,10 @@ pub struct Assignment {
     /// As in a [`Briefing`]. They open nothing of any other run.
     #[serde(default)]
     pub secret_keys: Vec<offshoot_run::secret_history::Key>,
+    #[serde(default)]
+    pub identity_url: Option<String>,
+    #[serde(default)]
+    pub forbids_commands: bool,
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
     pub cache: Option<PathBuf>,
@@ -197,6 +201,8 @@ impl Assignment {
             host_scratch: host_scratch.clone(),
             bulletin: bulletin.clone().filter(|_| prefix == self.prefix.as_deref()),
             shared_paths: self.was_accepted_as_movable.then(|| shared_paths.to_vec()),
+            identity_url: self.identity_url.clone(),
+            forbids_commands: self.forbids_commands,
             memory_max: self.memory_max,
             spool_max: self.spool_max,
             confinement: self.confinement.clone(),

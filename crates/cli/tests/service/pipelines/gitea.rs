@@ -1,6 +1,7 @@
 //! A real Gitea sends the hooks, and has the repository and the statuses.
 
 use super::mock::{GIT, HOOK_SECRET};
+use crate::identity::{GIVING, parts};
 use crate::object_storage::seaweed::ports;
 use crate::own_network::has_passed_inside;
 use crate::support::{Process, Service, assert_contains, eventually};
@@ -91,7 +92,7 @@ treatment main(key: Option<Secret>) {
 
 #[test]
 #[ignore = "needs root, and `gitea` on PATH"]
-fn a_private_repository_is_built_and_a_stranger_gets_no_secret_or_place_of_the_teams() {
+fn a_private_repository_is_built_and_a_stranger_gets_no_secret_identity_or_place_of_the_teams() {
     if has_passed_inside() {
         return;
     }
@@ -142,6 +143,10 @@ fn a_private_repository_is_built_and_a_stranger_gets_no_secret_or_place_of_the_t
     assert_eq!(printed(&commit, "web (main)"), "THE-KEY\nmain\n");
     gitea.await_end(&commit, "web (main) / check", "success");
     assert_eq!(printed(&push("acme", "acme", "refs/tags/v1", &of_main), "web (tag v1)"), "THE-KEY\nmain\n");
+    service.write("repo/ci.flow", GIVING);
+    let commit = gitea.push(&service, "acme", "acme", "main");
+    let claims = &parts(&printed(&commit, "web (main)"))[1];
+    assert!(claims["sub"] == "team:web:pipeline:web:push:refs/heads/main" && claims["commit"] == commit, "{claims}");
     post("stranger", "repos/acme/web/forks", json!({}));
 
     let commit = push("acme", "acme", "refs/heads/feature", &of_team);
@@ -155,6 +160,9 @@ fn a_private_repository_is_built_and_a_stranger_gets_no_secret_or_place_of_the_t
     for place in [&of_all, &of_team, &of_main] {
         is_refused(&push("stranger", "stranger", "main", place));
     }
+    service.write("repo/ci.flow", GIVING);
+    let run = gitea.await_end(&gitea.push(&service, "stranger", "stranger", "main"), "web (pull request)", "failure");
+    assert_contains(service.get(&format!("/v1/runs/{run}"))["message"].take(), "none to a fork");
     // With AGit, a reader opens one without a fork.
     is_refused(&push("stranger", "acme", "refs/for/main/topic", &of_team));
 

@@ -140,7 +140,7 @@ fn only_a_protected_branch_or_a_tag_has_secrets_and_a_commits_text_stays_text() 
 
         let same = rerun(&team, &run, json!({}), 201);
         assert!(same["trigger"]["is_protected"] == true && shown(&team, same["id"].as_str().unwrap()).1);
-        let mut parameters = json!({ "event": event.to_string(), "key": "file:web.key" });
+        let mut parameters = json!({ "event": event.to_string().replace("v1", "v2"), "key": "file:web.key" });
         assert_contains(rerun(&team, &run, json!({ "parameters": parameters }), 422), "must be given again");
         parameters["key"] = "".into();
         let changed = rerun(&team, &run, json!({ "parameters": parameters }), 201);

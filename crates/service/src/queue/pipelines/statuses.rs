@@ -65,7 +65,7 @@ async fn follows_another(queue: &Queue, run: &Run, trigger: &Trigger) -> Result<
 
 async fn catch_up(jobs: &mut Jobs, events: &mut Events, queue: &Queue, run: &Run) -> Result {
     // One that has never left the queue has none.
-    while run.started_at.is_some() || run.status == RunStatus::Waiting {
+    while run.started_at.is_some() || run.queued_at != run.submitted_at {
         let next = events.next(queue, run).await?;
         if next.is_empty() {
             break;
@@ -105,7 +105,7 @@ async fn post(
     let pipeline = queue.pipeline_of(trigger, &run.team)?;
     let http = queue.pipelines()?.client(&pipeline)?;
     let api = Api::new(&http, &pipeline).map_err(Error::Failed)?;
-    let link = format!("{}/#run={}", queue.options.url_for_pipelines().trim_end_matches('/'), run.id);
+    let link = format!("{}/#run={}", queue.options.own_public_url().trim_end_matches('/'), run.id);
     for (context, status) in due {
         sent.remove(&context);
         if let Err(why) = api.post(&trigger.commit, &context, &status, &link).await.map_err(Error::Failed)? {

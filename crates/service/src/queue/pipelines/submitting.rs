@@ -36,7 +36,7 @@ impl Queue {
             group: Some(trigger.group()),
             labels: trigger.labels(),
             options: trigger.options(pipeline, &pipeline.main_ref(listing.default.as_deref())),
-            service_url: Some(self.options.url_for_pipelines()),
+            service_url: Some(self.options.own_public_url()),
             trigger: Some(trigger),
             ..Submission::default()
         }
