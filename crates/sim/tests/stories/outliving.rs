@@ -113,16 +113,33 @@ fn what_has_followed_a_result_that_is_lost_runs_again_although_its_bytes_are_the
     });
 }
 
+/// The first item prints too much to be taped.
 #[test]
-fn results_wait_for_a_long_command_that_has_thawed_before_them_on_their_engine() {
-    let shape = shapes()[3].replace("pool(size: 2)", "few").replace("works_ms=1000", "works_ms=45000");
-    let story = below_a_parent(&format!("let few = pool(size: 2)\n {shape}")).with(lend).with_waits(waits_for);
-    for moment_ms in [100_000, 140_000, 190_000] {
-        story.tell_once(|run| {
-            run.wait_ms(moment_ms);
-            kill_root(run);
-        });
-    }
+fn so_does_what_has_waited_for_its_status() {
+    let parts = first(2).replace("prelude=120", "prelude={5000 - n * 4900}");
+    let test = r#"exec(["second", "differs_from=0", "follows=first.0"], after: [first.status | count()]) on engine()"#;
+    below_a_parent(&format!("{parts}\n concat(first.stdout, {test}) | {PACK}")).with(lend).tell_once(|run| {
+        run.keep_running("second");
+        run.wait_ms(10_000);
+        kill_root(run);
+        run.finish();
+        assert_eq!(["first.0", "first.1", "second"].map(|it| run.starts(it)), [2, 1, 2]);
+    });
+}
+
+/// The first two items work for long, and print too much to be taped.
+#[test]
+fn a_result_waits_for_its_engine_while_that_works_on_another_item() {
+    let length = "works_ms={(1 - n / 2) * (25000 + n * 35000) + 1000}";
+    let item = format!(r#"exec(["first.{{n}}", "prelude={{5000 - n / 2 * 4900}}", "differs_from=0", "{length}"])"#);
+    let shape = format!("range(4) | each(n => {item} on pool(size: 2), width: 3) | {PACK}");
+    below_a_parent(&shape).with(lend).tell_once(|run| {
+        run.keep_running("pack");
+        run.wait_ms(70_000);
+        kill_root(run);
+        run.finish();
+        assert_eq!(["first.1", "first.2", "first.3"].map(|it| run.starts(it)), [2, 1, 1]);
+    });
 }
 
 #[test]

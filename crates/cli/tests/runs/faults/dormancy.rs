@@ -272,7 +272,8 @@ fn finished_results_outlive_their_parent_where_nothing_can_be_frozen() {
     run.lose(&parent);
     run.until_held("last", 2);
     folder.release("last");
-    assert_eq!(thaws(&run.succeeds().events), 2);
+    let ended = run.exits();
+    assert_eq!((&*ended.status, thaws(&ended.events)), ("succeeded", 2));
     assert_eq!(["part0", "part1", "part2"].map(|name| folder.tally(name)), [1, 1, 2]);
     assert_same(&folder.read("out"), numbered_lines(1..200_001).repeat(3).as_bytes());
     orchestrator.assert_is_all_that_is_left(&folder);
