@@ -35,7 +35,7 @@ fn events(service: &Service, id: &str, name: &str, count: usize) -> Vec<Value> {
     })
 }
 
-/// A root that counts a lease from its own start holds its commands for at least that long.
+/// A root that counts a lease from its own start holds its commands for that long, less a moment before its first event.
 pub fn expect_one_lease_for(service: &Service, fault: impl FnOnce(&str)) {
     const LEASE_SECONDS: f64 = 12.0;
     let id = submit_alone(service, &ALONE.replace("} on engine()", "}"), &format!("{LEASE_SECONDS}s"));
@@ -46,7 +46,7 @@ pub fn expect_one_lease_for(service: &Service, fault: impl FnOnce(&str)) {
     service.expect(&id, "succeeded");
     let [root, command] =
         ["root_started", "command_started"].map(|name| events(service, &id, name, 2)[1]["time"].as_f64());
-    assert!(command.unwrap() - root.unwrap() < LEASE_SECONDS, "the silence was paid for twice");
+    assert!(command.unwrap() - root.unwrap() < 0.9 * LEASE_SECONDS, "the silence was paid for twice");
 }
 
 pub fn expect_second_attempt_after(service: &Service, fault: impl FnOnce(&str)) {
