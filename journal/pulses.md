@@ -37,15 +37,16 @@ died while it still waited, replicas that have all restarted since the loss, lea
 
 ## Figures
 
-Debug builds on a crowded machine, with the store 25 ms away. `timing.py BINARY silent-host COUNT` and the row `silent-host` time it.
+Debug builds unless it says otherwise, on a crowded machine, with the store 25 ms away. `timing.py BINARY silent-host COUNT` and the row `silent-host` time it.
 
 | | Before | After |
 |---|---:|---:|
 | A paused host's 4 runs, the slowest | 19.6 s | 9.7 s |
 | 2 runs, and 7 in another trial | | 9.9 s, 9.8 s |
+| The row's 20 runs, the slowest, at a load of 170 to 250 on 32 cores | | 10.7 and 11.5 s optimised, and 12.7 s in a debug build |
 | A killed root | 1.4 to 3.3 s | 1.4 and 1.6 s, and 5.2 at a load over 1,000 |
 
-The simulator of custody bounds it at 11.2 s: a lease, and a second for a replica to see the last pulse.
+With 10,000 open it has not been timed: `bench/scale/open_runs.py` is for that. The simulator of custody bounds it at 11.2 s: a lease, and a second for a replica to see the last pulse.
 
 ## Checks
 
