@@ -27,6 +27,33 @@ Only the last was built. The others were compared by reasoning.
 | A silent holder? | Its chunks are claimed when its lease is overdue, which is after 3 s of the 10. |
 | With no loss and no setting? | No timer runs and nothing is sent. A reader that has cached a shared chunk is still asked for it. |
 
+## Figures
+
+`python3 bench churn`, for `3291e3fe` without and with the copies, in turn on 32 cores. A cell has the medians of two sets of five seeds, and then the
+worst run. Three rows ran side by side, which lengthened some unharmed runs by up to a half, so the times are rough and the seconds redone aren't.
+
+| Row | Time ÷ unharmed, before | After | Seconds redone, before | After |
+|---|---|---|---|---|
+| `churn-pack` | 1.12, 1.08 / 1.13 | 1.08, 1.10 / 1.18 | 1.6, 1.4 / 2.0 | 1.4, 1.5 / 2.4 |
+| `churn-pack-after` | 1.26, 1.22 / 1.43 | 1.11, 1.11 / 1.39 | 13, 12 / 14 | 2.5, 2.7 / 4.8 |
+| `churn-barrier` | 1.08, 1.52 / 1.79 | 1.08, 1.04 / 1.09 | 5.4, 10 / 24 | 1.7, 1.8 / 3.1 |
+| `churn-tree` | 1.18, 1.29 / 2.36 | 1.13, 1.24 / 2.50 | 7.3, 5.3 / 22 | 4.2, 4.0 / 29 |
+| `churn-shards` | 1.15, 1.33 / 1.38 | 1.27, 1.21 / 1.34 | 2.0, 3.4 / 4.2 | 2.8, 2.1 / 4.0 |
+| `churn-shuffle` | 1.14, 1.41 / 2.62 | 1.33, 1.20 / 1.50 | 1.5, 15 / 51 | 1.5, 1.8 / 3.3 |
+
+Only `tree` still has runs over the target for work. In those that were traced, a parent was lost. What the claims on readers and on a silent
+holder's partner gain by themselves was seen only in the simulator.
+
+With no faults, in three pairs, `commands-pool` ran 2,843 to 3,027 commands a second before and 2,930 to 3,224 after, and `each-pool` 25,247 to
+25,877 items before and 23,817 to 31,419 after. No loss shows, but the noise is wider than 2%.
+
+Waves, on a busy machine, as the median of five seeds:
+
+| Row | Seconds redone (unavoidable) | With `--machine-life 30s` |
+|---|---|---|
+| `wave-barrier` | 29 (17) | 25 (16) |
+| `wave-shuffle` | 30 (21) | 18 (19) |
+
 ## Wrong guesses
 
 **`churn-shuffle` had not got worse with lineage.** A kill either hits a maker's engine while takers run, or doesn't, at about even odds. So
