@@ -156,9 +156,22 @@ const CHANGES: &[Change] = &[
             wires.any(|wire| matches!(wire, Shape::Block(Type::Record(fields)) if is_settings(fields)))
         },
     },
+    // They are now one hand-off, so their steps have other paths.
+    Change { since: V0_5, what: "a chain of commands on a named pool", is_used: has_chain },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
     Change { since: V0_5, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
 ];
+
+/// Whether some hand-off may be one that the compiler has made of four or more `let`s.
+fn has_chain(run: &Usage) -> bool {
+    run.nodes().any(|node| match &node.op {
+        Op::Scope { body, place: offshoot_graph::Place::Pool { named: Some(_), .. } } if node.label.is_empty() => {
+            let lets = &run.program.graphs[*body as usize].nodes;
+            lets.len() >= 4 && lets.iter().all(|it| matches!(it.op, Op::Scope { .. }))
+        }
+        _ => false,
+    })
+}
 
 impl Record {
     /// Refuses a run whose `program` uses something that has changed since the release that began it.

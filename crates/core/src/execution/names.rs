@@ -22,6 +22,13 @@ fn add_label(name: &mut String, label: &str) {
     name.push_str(label);
 }
 
+/// What the names of the steps inside a node begin with.
+fn name_within(execution: &Execution, id: NodeId) -> String {
+    let mut name = execution.frame_name(execution.nodes[id].frame);
+    add_label(&mut name, &execution.nodes[id].step().node.label);
+    name
+}
+
 /// A copy that the usual few steps and items can be added to.
 fn with_room(path: &[u64]) -> Path {
     let mut copy = Vec::with_capacity(path.len() + 8);
@@ -42,7 +49,7 @@ impl Execution {
         match &self.frames[id].parent {
             Parent::Run(_) => String::new(),
             Parent::Guest(guest) => guest.place.name.clone(),
-            Parent::Scope { node, .. } => self.node_name(*node),
+            Parent::Scope { node, .. } => name_within(self, *node),
             Parent::Item { node, number, .. } => {
                 format!("{}[{}]", self.node_name(*node), self.item_label(id, *node).unwrap_or(number.to_string()))
             }
@@ -69,9 +76,17 @@ impl Execution {
     }
 
     pub(super) fn node_name(&self, id: NodeId) -> String {
-        let mut name = self.frame_name(self.nodes[id].frame);
-        add_label(&mut name, &self.nodes[id].step().node.label);
-        name
+        match (name_within(self, id), &self.nodes[id].step().node.op) {
+            // A chain in `main` has no `let` around it, and goes by its first.
+            (name, Op::Scope { body, place: offshoot_graph::Place::Pool { .. } }) if name.is_empty() => self.plans
+                [body]
+                .steps
+                .iter()
+                .map(|step| step.node.label.clone())
+                .find(|it| !it.is_empty())
+                .unwrap_or(name),
+            (name, _) => name,
+        }
     }
 
     pub(super) fn frame_path(&self, id: FrameId) -> Path {
@@ -119,7 +134,7 @@ impl Execution {
     pub(super) fn body_place(&self, id: NodeId) -> Place {
         Place {
             path: self.body_path(id),
-            name: self.node_name(id),
+            name: name_within(self, id),
             items: self.item_numbers(id),
             waits_for: self.dependencies_to_send(id),
             needs: super::outgrowing::needs_of(self, id),

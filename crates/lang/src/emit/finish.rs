@@ -1,7 +1,7 @@
 //! The passes over a whole program, once every graph is closed.
 
 use super::verify::{Rules, verify};
-use super::{Owner, checksums, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
+use super::{Owner, chains, checksums, file_forms, file_sizes, guards, numbered, plain_bodies, walk};
 use offshoot_graph::{Graph, GraphId, Node, Op};
 use offshoot_treatment::{Hidden, Registry};
 use std::collections::{HashMap, HashSet};
@@ -22,6 +22,8 @@ pub fn finish(graphs: &Graphs, entries: &[(GraphId, usize)], registry: &Registry
     plain_bodies::simplify(&mut graphs);
     (0..graphs.len()).for_each(|id| drop_unread_outputs(&mut graphs, id));
     check(&graphs, &entries, true, "dropping unread results")?;
+    chains::join(&mut graphs, registry);
+    check(&graphs, &entries, true, "joining chains")?;
     number_all_labels(&mut graphs);
     graphs.iter_mut().for_each(|(graph, _)| label_trials(graph));
     let (mut graphs, owners): (Vec<_>, Vec<_>) = graphs.into_iter().unzip();
@@ -49,11 +51,15 @@ fn drop_unread_outputs(graphs: &mut Graphs, id: usize) {
         }
         node.outputs.retain(|wire| read.contains(wire));
     }
+    drop_unused_wires(&mut graph);
+    graphs[id].0 = graph;
+}
+
+pub(super) fn drop_unused_wires(graph: &mut Graph) {
     let kept: Vec<_> = (0..graph.inputs).chain(graph.nodes.iter().flat_map(|node| node.outputs.clone())).collect();
     let new_ids = numbered(&kept);
     graph.wires = kept.iter().map(|&wire| graph.wires[wire as usize].clone()).collect();
     graph.nodes.iter_mut().flat_map(walk::wires).chain(&mut graph.outputs).for_each(|wire| *wire = new_ids[wire]);
-    graphs[id].0 = graph;
 }
 
 fn number_all_labels(graphs: &mut Graphs) {

@@ -6,6 +6,7 @@
 
 mod approvals;
 mod catching;
+mod chains;
 mod checksums;
 mod coverage;
 mod crossings;

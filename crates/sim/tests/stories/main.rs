@@ -2,6 +2,7 @@
 
 mod acknowledging;
 mod capacity;
+mod chains;
 mod changed_values;
 mod checkpoints;
 mod costs;

@@ -156,3 +156,23 @@ fn a_slot_that_is_shared_leaves_the_pools_other_engine_free() {
     };
     std::thread::scope(|scope| (0..10).for_each(|_| _ = scope.spawn(attempt)));
 }
+
+#[test]
+fn a_chain_goes_to_one_engine_together_and_its_steps_keep_their_names() {
+    let link = |n: u32, options: &str| {
+        format!(r#"let n{n} = sh('''echo "$IN $PPID"''', env: {{ IN: n{} }}{options}) on two | text() | trim()"#, n - 1)
+    };
+    for (options, is_chain) in [("", true), (", retries: 1", false)] {
+        let links = Vec::from_iter((1..=5).map(|n| link(n, options))).join("\n");
+        let body = format!("let two = pool(size: 2)\nlet n0 = \"\"\n{links}\n\"{{n2}}|{{n5}}\" | bytes() | stdout()");
+        let folder = Folder::new();
+        let ended = folder.start_body(&body, "").succeeds();
+        let names = |kind, key: &str| {
+            Vec::from_iter(ended.events.of(kind).iter().map(|it| it[key].as_str().unwrap().to_string()))
+        };
+        assert_eq!(names("command_started", "name"), Vec::from_iter((1..=5).map(|n| format!("n{n}/sh"))));
+        assert_eq!(names("engine_started", "subgraph").contains(&"n1".into()), is_chain);
+        let (early, all) = ended.text().split_once('|').unwrap();
+        assert!(all.starts_with(early) && all.split(' ').count() == 5, "{all}");
+    }
+}
