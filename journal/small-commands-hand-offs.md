@@ -32,7 +32,7 @@ A second, quieter sitting had `616db0ab` against `52d90ca6`, which has many othe
 | 2,000 commands ÷ Ray's time | Not run | 0.59, 0.61, 0.66 | 0.45: **missed** |
 | 100 dependent commands ÷ Ray's time | Not run | 1.05, 0.99, 0.93 | 0.5: **missed** |
 
-So against 0.4.0 a chain gains about 5%, and a pool nothing that shows. Both ratios are worse than the 0.56 and 0.87 that were measured earlier for 0.4.0, in another sitting and with LTO. That difference wasn't traced.
+So against 0.4.0 a chain gains about 5%, and a pool nothing that shows. Both ratios are worse than the 0.56 and 0.87 that were measured earlier for 0.4.0, in another sitting and with LTO. [That was no regression](brief-commands.md).
 
 ## What wasn't built
 
