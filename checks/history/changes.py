@@ -49,7 +49,9 @@ _CHANGED_AFTER = {
             _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|=[^\n]*\$\((?!\())"
         ],
         "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
-        "a chain of commands on a named pool": [r"\blet \w+ = pool\([\s\S]*(\blet \w+ = (exec|sh)\(.* on \w+\b.*\n\s*){4}"],
+        "a chain of commands on a named pool": [
+            r"\blet \w+ = pool\([\s\S]*(\blet \w+ = (exec|sh)\(.* on \w+\b.*\n\s*){4}"
+        ],
         "`after`": [r"after\s*:"],
         "`try`, `keep_going` or `stop_early`": [r"\btry \{|\b(keep_going|stop_early):"],
         "`gunzip`, `unzstd` or `tar`": [r"\b(gunzip|unzstd|tar)\("],
