@@ -19,7 +19,7 @@ pub const STAMPS: &str = "stamps";
 /// The number is the version of this layout.
 const PREFIX: &str = "osb1-";
 /// A new number retires all items, which then leave as others are added.
-const GENERATION: u8 = 3;
+const GENERATION: u8 = 4;
 const TREE: &str = "tree";
 const INDEX: &str = "index";
 /// Of a Git repository.

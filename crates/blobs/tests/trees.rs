@@ -10,6 +10,7 @@ use offshoot_filetree::{Body, Glob, TreeReader, remove_tree};
 use offshoot_graph::FileForm;
 use offshoot_graph::objects::{ObjectRange, ReadError};
 use offshoot_os::{file_identity, file_mode, read_at, set_file_mode, set_modified, symlink, write_at};
+
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
@@ -62,6 +63,8 @@ struct World {
     is_bucket: bool,
     /// Otherwise the command gets copies.
     is_lent: bool,
+    /// A file whose next copy in the store gets other bytes, with no sign of that in its stamp.
+    lost_write: parking_lot::Mutex<Option<&'static str>>,
 }
 
 impl World {
@@ -71,6 +74,7 @@ impl World {
             is_read_only,
             is_bucket: false,
             is_lent: true,
+            lost_write: Default::default(),
         };
         ["source", "outside", "host"].into_iter().for_each(|name| fs::create_dir(world.path(name)).unwrap());
         world
@@ -119,10 +123,14 @@ impl World {
         let (place, work) = (self.path("engine/place"), self.path("engine/work"));
         fs::create_dir_all(&work).unwrap();
         let mut checkout = Checkout::make(&exchange, 7, &place, self.is_read_only, &|| true).unwrap();
+        let lost = self.lost_write.lock().take().map(|name| place.join("tree/files").join(name));
+        lost.iter().for_each(|file| edit_unseen(file, &mut Rng::with_seed(1)).unwrap());
         let hand_over = if self.is_lent { Checkout::lend } else { Checkout::give };
         checkout.conclude().and_then(|()| hand_over(&mut checkout, &work)).unwrap();
         let (got, expected) = (describe(&work, false), describe(&self.path("source"), self.is_read_only));
-        got.keys().chain(expected.keys()).for_each(|path| assert_eq!(got.get(path), expected.get(path), "{path:?}"));
+        for path in got.keys().chain(expected.keys()).filter(|_| lost.is_none()) {
+            assert_eq!(got.get(path), expected.get(path), "{path:?}");
+        }
         command(&work);
         let outside = describe(&self.path("outside"), false);
         if self.is_lent {
@@ -259,6 +267,22 @@ fn only_new_content_is_fetched() {
         assert!(run() < LISTING);
         edit_unseen(&world.path("source/tool.moved"), dice).unwrap();
         assert!((100_000..600_000).contains(&run()));
+    }
+}
+
+#[test]
+fn a_write_that_the_disk_has_lost_reaches_no_later_command() {
+    for (is_lent, name) in [(false, "3/60"), (true, "tool")] {
+        let world = World { is_lent, ..project(false, &mut Rng::with_seed(4)) };
+        let run = || world.run("", u64::MAX, |_| {});
+        run();
+        // A new time has it stamped anew.
+        for time in 1..3 {
+            *world.lost_write.lock() = Some(name);
+            set_modified(&world.path("source").join(name), time).unwrap();
+            run();
+            assert!((5000..600_000).contains(&run()) && run() < 1000);
+        }
     }
 }
 

@@ -17,13 +17,13 @@ impl Tree {
     /// `to` is an empty folder, and `stamps` is a path for a new file.
     pub fn copy_into(&self, to: &Path, stamps: &Path) -> io::Result<()> {
         let (from, stamps) = (self.folder.join(FILES), Stamps::open(stamps)?);
-        // A page's folders are made before the next page is begun, which may have their files.
-        let pages = self.pages().map(|page| {
-            let page = self.listing.page(page?)?;
-            let mut folders = page.entries.iter().filter(|entry| entry.kind == Kind::Folder);
-            folders.try_for_each(|folder| fs::create_dir(folder.place_in(to))).map(|()| page)
-        });
-        let copy_page = |page: crate::listing::Page| {
+        self.for_each(|entry| if entry.kind == Kind::Folder { fs::create_dir(entry.place_in(to)) } else { Ok(()) })?;
+        // A folder takes one new name at a time, so the threads work far apart.
+        let count = self.listing.page_count();
+        let stride = count.div_ceil(parallel::cores());
+        let pages = (0..stride).flat_map(|first| (first..count).step_by(stride)).take(count).map(Ok);
+        let copy_page = |page| {
+            let page = self.listing.page(page)?;
             for entries in page.entries.chunk_by(|_, next| next.is_more()) {
                 let (entry, copy) = (&entries[0], entries[0].place_in(to));
                 match &entry.kind {

@@ -37,6 +37,10 @@ const LIKENESS_OBVIOUS: usize = 80;
 /// The listings of this many trees are searched for pages.
 const LISTINGS_LEARNT_MAX: usize = 4;
 
+/// Reading a tree up to this size again costs less than a sync. That waits for all writes to the disk, and also writes the
+/// command's copies, which are then far slower to remove.
+const UNSYNCED_BYTES_MAX: u64 = 256 << 20;
+
 /// Every method blocks.
 pub struct Checkout {
     place: PathBuf,
@@ -105,8 +109,10 @@ impl Checkout {
             fs::create_dir(tree.folder.join(SPARE))?;
             tree.note.spare_bytes = 0;
         }
+        let needs_sync = has_written && (tree.note.is_read_only || tree.note.bytes > UNSYNCED_BYTES_MAX);
+        tree.note.is_unsynced |= has_written && !needs_sync;
         let sync = || thread::Builder::new().spawn(move || writes.is_some_and(|it| it.sync().is_ok()));
-        Ok(Self { place: place.into(), tree, offer, membership, syncing: has_written.then(sync).transpose()? })
+        Ok(Self { place: place.into(), tree, offer, membership, syncing: needs_sync.then(sync).transpose()? })
     }
 
     pub fn conclude(&mut self) -> io::Result<()> {
@@ -191,7 +197,9 @@ impl Checkout {
         let grown_bytes = self.tree.grown_bytes()?;
         let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership, syncing } =
             self;
-        if syncing.is_some_and(|thread| !thread.join().unwrap_or(false)) {
+        // A later sync wouldn't tell of an earlier failure, so one that has outgrown its reading is written anew.
+        let is_outgrown = note.is_unsynced && note.bytes > UNSYNCED_BYTES_MAX;
+        if syncing.is_some_and(|thread| !thread.join().unwrap_or(false)) || is_outgrown {
             note.boot = None;
         }
         let exchange = membership.exchange.clone();
@@ -274,5 +282,9 @@ fn take_over(tree: &mut Tree, trash: &Path, pages: &Pages) -> io::Result<u64> {
             link.and_then(|link| fs::rename(link.path(), links.join(link.file_name())))?;
         }
     }
-    tree.inherit(&old, pages, old.note.boot.is_some() && old.note.boot == offshoot_os::boot_id())
+    let are_stamps_trusted = old.note.boot.is_some()
+        && old.note.boot == offshoot_os::boot_id()
+        && (!old.note.is_unsynced || old.has_its_content(&files));
+    tree.note.is_unsynced = are_stamps_trusted && old.note.is_unsynced;
+    tree.inherit(&old, pages, are_stamps_trusted)
 }

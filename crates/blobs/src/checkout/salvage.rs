@@ -4,7 +4,7 @@ use super::tree::Tree;
 use crate::entry::{Entry, Kind};
 use crate::parallel;
 use crate::stamps::Stamp;
-use offshoot_os::{FileIdentity, file_identity, has_no_writer, path_from_bytes, random_id};
+use offshoot_os::{FileIdentity, file_identity, has_no_writer, path_bytes, path_from_bytes, random_id};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -67,6 +67,29 @@ impl Tree {
             }
             self.stamps.write(page.first, &stamps)
         })
+    }
+
+    /// Follows [`Self::salvage`]. Says whether all that its stamps vouch for is as listed, and can be read.
+    pub fn has_its_content(&self, files: &Path) -> bool {
+        let is_right = |entry: &Entry| match (&entry.kind, entry.place_in(files)) {
+            (Kind::Folder | Kind::HardLink(_), _) => true,
+            (Kind::Symlink(target), place) => place.read_link().is_ok_and(|found| path_bytes(&found) == target),
+            (_, place) => matches!(entry.read_from(&place, Some(&self.receipts)), Ok(Some(_))),
+        };
+        let check_page = |page| {
+            let page = self.listing.page(page)?;
+            let mut is_vouched_for = true;
+            for (entry, stamp) in page.entries.iter().zip(self.stamps.of(&page)?) {
+                if !entry.is_more() {
+                    is_vouched_for = ![Stamp::MISSING, Stamp::SUSPECT].contains(&stamp);
+                }
+                if is_vouched_for && !is_right(entry) {
+                    return crate::damaged();
+                }
+            }
+            Ok(())
+        };
+        parallel::in_order(parallel::cores(), self.pages(), check_page, Ok).is_ok()
     }
 
     /// Follows a move into new folders. It finds the files that were written since they were judged, or still can be.

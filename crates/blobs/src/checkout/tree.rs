@@ -50,6 +50,8 @@ pub struct Note {
     /// The start of the machine during which the stamps hold. They say nothing after another.
     pub boot: Option<String>,
     pub is_read_only: bool,
+    /// No sync has shown that the disk took its content, so that is read before each use.
+    pub is_unsynced: bool,
     pub has_hard_links: bool,
     /// Of its first page.
     pub opening: Sketch,
