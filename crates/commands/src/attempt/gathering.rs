@@ -1,4 +1,4 @@
-//! Drains a fast output on a thread of its own, into whole chunks.
+//! Gathers a bulk output into whole chunks, and a fast one on a thread of its own.
 //!
 //! An output's pipe must stay narrow, so the command stands still whenever it has filled that, until the reader has woken.
 //! This reader doesn't sleep while the machine has a core to spare. It leaves as soon as the output slows down.
@@ -24,23 +24,65 @@ const CHUNKS_AHEAD: usize = 2;
 /// How long the thread waits for a reader that has fallen behind.
 const READER_PATIENCE: Duration = Duration::from_millis(20);
 
+/// An output that gives this much within [`LINGER`] is bulk, whose bytes may wait as long for more.
+const BULK_BYTES: usize = 64 << 10;
+const LINGER: Duration = Duration::from_millis(4);
+
 fn time_allowed(bytes: usize) -> Duration {
     Duration::from_micros((bytes / BYTES_A_MICROSECOND_MIN) as u64)
 }
 
-/// Tells when an output has become fast.
+/// Tells when an output has become bulk, and when fast.
 #[derive(Default)]
 pub struct Pace {
     since: Option<Instant>,
     bytes: usize,
+    /// When its latest period of [`LINGER`] began, and what has come since.
+    recent: Option<(Instant, usize)>,
 }
 
 impl Pace {
+    /// Takes what the pipe holds, and if that is bulk, what soon follows. Each piece costs several messages, some on the root.
+    pub async fn read(&mut self, pipe: &PipeReader, bytes_max: usize, stop: impl Future) -> io::Result<Vec<u8>> {
+        let (mut bytes, now) = (pipe.read(bytes_max)?, Instant::now());
+        self.recent.take_if(|(since, _)| now >= *since + LINGER);
+        let (_, recent_bytes) = self.recent.get_or_insert((now, 0));
+        *recent_bytes += bytes.len();
+        if *recent_bytes < BULK_BYTES || bytes.is_empty() || bytes.len() == bytes_max {
+            return Ok(bytes);
+        }
+        let first_bytes = bytes.len();
+        Box::pin(linger(pipe, &mut bytes, bytes_max, stop)).await?;
+        self.recent = Some((Instant::now(), bytes.len() - first_bytes));
+        Ok(bytes)
+    }
+
     pub fn is_fast_after(&mut self, bytes: usize) -> bool {
         let since = *self.since.get_or_insert_with(Instant::now);
         self.bytes += bytes;
-        self.bytes >= TRIAL_BYTES && since.elapsed() < time_allowed(std::mem::take(self).bytes)
+        self.bytes >= TRIAL_BYTES
+            && self.since.take().is_some()
+            && since.elapsed() < time_allowed(std::mem::take(&mut self.bytes))
     }
+}
+
+async fn linger(pipe: &PipeReader, bytes: &mut Vec<u8>, bytes_max: usize, stop: impl Future) -> io::Result<()> {
+    bytes.reserve_exact(bytes_max - bytes.len());
+    let fill = async {
+        while bytes.len() < bytes_max && pipe.readable().await? {
+            bytes.extend(pipe.read(bytes_max - bytes.len())?);
+            tokio::task::coop::consume_budget().await;
+        }
+        io::Result::Ok(())
+    };
+    tokio::select! {
+        biased;
+        filled = fill => filled?,
+        _ = stop => {}
+        () = tokio::time::sleep(LINGER) => {}
+    }
+    bytes.shrink_to_fit();
+    Ok(())
 }
 
 /// Nothing else may read the pipe until [`Self::next`] has given `None`.
@@ -85,5 +127,30 @@ impl<'a> Gathering<'a> {
 
     pub async fn next(&mut self) -> io::Result<Option<Bytes>> {
         self.chunks.recv().await.transpose()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    #[test]
+    fn only_bulk_waits_for_what_follows() {
+        let (folder, runtime) =
+            (tempfile::tempdir().unwrap(), tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+        let (_in_runtime, path) = (runtime.enter(), folder.path().join("pipe"));
+        let (pipe, _end) = PipeReader::named(&path).unwrap();
+        let print = |bytes: &[u8]| std::fs::File::create(&path).unwrap().write_all(bytes).unwrap();
+        for (first_bytes, later) in [(100, &b""[..]), (BULK_BYTES, b"more")] {
+            let first = vec![7; first_bytes];
+            print(&first);
+            let print_more = async {
+                print(b"more and more");
+                std::future::pending::<()>().await;
+            };
+            let read = runtime.block_on(Pace::default().read(&pipe, first_bytes + 4, print_more)).unwrap();
+            assert!(read == [&first, later].concat());
+        }
     }
 }
