@@ -5,6 +5,7 @@
 
 mod command;
 mod confinement;
+pub mod crc;
 mod eval;
 mod expr;
 mod failure;

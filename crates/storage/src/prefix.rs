@@ -1,7 +1,7 @@
 //! Names the first bytes of a stream, and checks a file against that name.
 
 use crate::error::Result;
-use crc_fast::{CrcAlgorithm, Digest};
+use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 /// How much is read at once to check or copy a file.
@@ -18,10 +18,7 @@ pub struct Prefix {
 
 impl Prefix {
     pub fn then(self, data: &[u8]) -> Self {
-        // This CRC is the complement of its register.
-        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, !self.crc);
-        digest.update(data);
-        Self { len: self.len + data.len() as u64, crc: digest.finalize() }
+        Self { len: self.len + data.len() as u64, crc: !offshoot_graph::crc::advance(!self.crc, data) }
     }
 
     /// The same for data that is known only by its own prefix.

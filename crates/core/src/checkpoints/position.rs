@@ -1,6 +1,5 @@
 //! A place in a connection.
 
-use crc_fast::{CrcAlgorithm, Digest};
 use offshoot_graph::file::digested_part;
 use offshoot_graph::{Piece, Provenance};
 use serde::{Deserialize, Serialize};
@@ -20,9 +19,7 @@ pub(crate) fn digest_of(value: &impl Serialize) -> u64 {
 }
 
 pub(super) fn crc(state: u64, bytes: &[u8]) -> u64 {
-    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, state);
-    digest.update(bytes);
-    digest.get_state()
+    offshoot_graph::crc::advance(state, bytes)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub(super) struct Channel {
     in_file: Option<bool>,
     /// The least time from a credit to a batch that echoed it.
     round_trip: Time,
+    /// When its rate was last judged, and at which offset.
+    lap: (Time, u64),
 }
 
 impl Streams {
@@ -123,6 +125,7 @@ impl Streams {
             owes_confirmation: false,
             in_file: (stream.head.offset == 0).then_some(false),
             round_trip: Time::MAX,
+            lap: (self.now, stream.head.offset),
         });
         let (pos, has_perished) = (stream.head, std::mem::take(&mut stream.has_perished));
         let seek = Upstream::Seek { sender, token, channel, pos, credit, is_guess, has_perished };
@@ -214,7 +217,10 @@ impl Streams {
                     let round_trip = channel.round_trip;
                     self.widen_if_starved(id, round_trip);
                 }
+                let lap = self.inbound_channel(id).expect("it has a channel").lap;
+                let lap = self.widen_if_fast(id, lap);
                 let channel = self.inbound_channel(id).expect("it has a channel");
+                channel.lap = lap;
                 channel.early.insert(batch.number, (batch, borrowed));
                 while let Some(channel) = self.inbound_channel(id)
                     && let Some((batch, _borrowed)) = channel.early.remove(&channel.next_batch)

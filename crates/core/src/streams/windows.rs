@@ -10,6 +10,10 @@ use crate::{Limits, Time};
 /// Enough to keep the threads on both sides of a hop busy, unless its round trip is long.
 const FIRST_WINDOW_CHUNKS: u64 = 8;
 
+/// A stream that has come this many times as fast as a fleeting one, for this many first windows, gets two of them. It has
+/// several connections and threads to keep busy, and what more it holds takes only milliseconds to send.
+const FAST_FACTOR: u64 = 4;
+
 /// No window is wider than this rate needs. A wider one only leaves the cache, and has more to redo after a death.
 const LINK_BYTES_A_SECOND_MAX: f64 = 4e9;
 /// Hand-offs that wait for an engine count as flowing, or the first to start would take windows that can't be taken
@@ -184,6 +188,20 @@ impl Streams {
             return (head + window, window);
         }
         (head - lag + window, window)
+    }
+
+    /// Takes and gives the time and the offset from which an inbound stream's rate is measured.
+    pub(super) fn widen_if_fast(&mut self, id: StreamId, lap @ (since, from): (Time, u64)) -> (Time, u64) {
+        let (first, stream) = (self.first_window(), &mut self.streams[id]);
+        let bytes = stream.head.offset.saturating_sub(from);
+        if bytes < FAST_FACTOR * first {
+            return lap;
+        }
+        let fast = FAST_FACTOR as f64 * self.limits.fleeting_bytes_a_second_min as f64;
+        if bytes as f64 >= self.now.saturating_sub(since).as_secs_f64() * fast {
+            stream.window = stream.window.max(2 * first);
+        }
+        (self.now, stream.head.offset)
     }
 
     /// The producer ran out of credit. If the readers had run out of data too, the round trip needs more window.

@@ -9,7 +9,7 @@ use crate::prefix::Prefix;
 use crate::rivals::{check_not_behind, lock_name};
 use crate::root::Root;
 use crate::staging::{GROWING, Label, Linkers, Occupant, hidden_name, is_of_a_rival, occupant};
-use crate::syncs::{Syncs, folder_of, in_parallel};
+use crate::syncs::{Syncs, folder_of, map_shares};
 use crate::watches::{unwatch, watch_disk_of, watch_file};
 use offshoot_filetree::if_settable;
 use offshoot_os::{file_mode, path_bytes, read_at};
@@ -18,7 +18,6 @@ use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 
 /// Stands in a hidden name for the one file that tries a rename out.
 const PROBE: u64 = u64::MAX;
@@ -441,8 +440,8 @@ pub fn is_content(path: &Path, metadata: &Metadata, content: Prefix) -> Result<b
     if content.len <= PART_BYTES {
         return Ok(read_part(0..content.len)? == content);
     }
-    let parts = (0..content.len).step_by(PART_BYTES as usize).map(|start| (start, OnceLock::new()));
-    let parts = Vec::from_iter(parts);
-    in_parallel(&parts, |(start, read)| Ok(_ = read.set(read_part(*start..content.len.min(start + PART_BYTES))?)))?;
-    Ok(parts.into_iter().filter_map(|(_, read)| read.into_inner()).fold(Prefix::default(), Prefix::joined) == content)
+    // More threads than the shares have would mostly wait for the kernel's list of cached pages.
+    let starts = Vec::from_iter((0..content.len).step_by(PART_BYTES as usize));
+    let read_share = |starts: &[u64]| read_part(starts[0]..content.len.min(starts[starts.len() - 1] + PART_BYTES));
+    Ok(map_shares(&starts, 1, read_share)?.into_iter().fold(Prefix::default(), Prefix::joined) == content)
 }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use tokio::io::{Interest, unix::AsyncFd};
 
 const SMALLEST_PIPE_BYTES: usize = 16 << 10;
+const USUAL_PIPE_BYTES: usize = 64 << 10;
 /// Enough for a writer to wake, and to fill the pipe.
 const SPIN_MAX: Duration = Duration::from_micros(200);
 /// A writer sleeps on a full pipe until a read has ended. After one of this size, it wakes while the rest is copied.
@@ -199,7 +200,17 @@ impl PipeReader {
         *self.watch() = None;
         let (mut bytes, deadline) = (Vec::with_capacity(bytes_max), Instant::now() + time_max);
         let spin_max = if has_spare_core() { SPIN_MAX } else { Duration::ZERO };
-        while bytes.len() < bytes_max && self.await_bytes(spin_max, deadline) {
+        let mut warm_to = 0;
+        while bytes.len() < bytes_max {
+            // The writer stands still during a read, so that mustn't wait for memory. This does, while the pipe fills.
+            if !spin_max.is_zero() {
+                let (len, end) = (bytes.len(), bytes_max.min(bytes.len() + USUAL_PIPE_BYTES));
+                let start = std::mem::replace(&mut warm_to, end).max(len);
+                bytes.spare_capacity_mut()[start - len..end - len].fill(std::mem::MaybeUninit::new(0));
+            }
+            if !self.await_bytes(spin_max, deadline) {
+                break;
+            }
             let first_bytes = if spin_max.is_zero() { bytes_max } else { WAKING_BYTES };
             match self.read_more(&mut bytes, first_bytes)? {
                 0 => break,
