@@ -79,8 +79,12 @@ impl Entry {
 
     /// The bytes of its chunk, if that is a file which has them in their place.
     pub(crate) fn read_from(&self, path: &Path, receipts: Option<&Receipts>) -> io::Result<Option<Bytes>> {
-        let (Some(chunk), true) = (self.chunk(), path.symlink_metadata()?.is_file()) else { return Ok(None) };
-        let bytes = offshoot_os::read_at(&File::open(path)?, chunk.offset, chunk.len as usize)?;
+        if path.symlink_metadata()?.is_file() { self.read_in(&File::open(path)?, receipts) } else { Ok(None) }
+    }
+
+    pub(crate) fn read_in(&self, file: &File, receipts: Option<&Receipts>) -> io::Result<Option<Bytes>> {
+        let Some(chunk) = self.chunk() else { return Ok(None) };
+        let bytes = offshoot_os::read_at(file, chunk.offset, chunk.len as usize)?;
         let is_right = match self.etag {
             Some(_) => receipts.is_some_and(|receipts| receipts.has(&chunk.hash, &bytes)),
             None => blake3::hash(&bytes) == chunk.hash,

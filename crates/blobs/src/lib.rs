@@ -28,7 +28,7 @@ mod stash;
 mod store;
 
 pub use blob::Blob;
-pub use checkout::Checkout;
+pub use checkout::{Checkout, Purpose};
 pub use copies::Copies;
 pub use drops::Drops;
 pub use exchange::{Carrier, Content, Exchange, Origin, Peer, Reply, Request, Snapshot};

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use offshoot_blobs::{
-    Carrier, Checkout, Content, Exchange, Found, Listing, Peer, Reply, Request, Scan, Snapshot, Store,
+    Carrier, Checkout, Content, Exchange, Found, Listing, Peer, Purpose, Reply, Request, Scan, Snapshot, Store,
 };
 use offshoot_filetree::{Body, Glob, TreeReader, remove_tree};
 use offshoot_graph::FileForm;
@@ -122,11 +122,17 @@ impl World {
         let exchange = Arc::new(Exchange::new(store, [me, root], 0, wire, Box::new(|_| Err("not the root".into()))));
         let (place, work) = (self.path("engine/place"), self.path("engine/work"));
         fs::create_dir_all(&work).unwrap();
-        let mut checkout = Checkout::make(&exchange, 7, &place, self.is_read_only, &|| true).unwrap();
+        let purpose = match () {
+            () if self.is_read_only => Purpose::Shared,
+            () if self.is_lent => Purpose::Lent,
+            () => Purpose::Copied,
+        };
+        let mut checkout = Checkout::make(&exchange, 7, &place, purpose, &|| true).unwrap();
         let lost = self.lost_write.lock().take().map(|name| place.join("tree/files").join(name));
         lost.iter().for_each(|file| edit_unseen(file, &mut Rng::with_seed(1)).unwrap());
         let hand_over = if self.is_lent { Checkout::lend } else { Checkout::give };
-        checkout.conclude().and_then(|()| hand_over(&mut checkout, &work)).unwrap();
+        let handed = checkout.conclude().and_then(|()| hand_over(&mut checkout, &work));
+        assert_eq!(handed.is_err(), lost.is_some());
         let (got, expected) = (describe(&work, false), describe(&self.path("source"), self.is_read_only));
         for path in got.keys().chain(expected.keys()).filter(|_| lost.is_none()) {
             assert_eq!(got.get(path), expected.get(path), "{path:?}");
@@ -271,18 +277,17 @@ fn only_new_content_is_fetched() {
 }
 
 #[test]
-fn a_write_that_the_disk_has_lost_reaches_no_later_command() {
-    for (is_lent, name) in [(false, "3/60"), (true, "tool")] {
-        let world = World { is_lent, ..project(false, &mut Rng::with_seed(4)) };
-        let run = || world.run("", u64::MAX, |_| {});
-        run();
+fn a_write_that_the_disk_has_lost_reaches_no_command() {
+    let mut world = World { is_lent: false, ..project(false, &mut Rng::with_seed(4)) };
+    world.run("", u64::MAX, |_| {});
+    for (time, name, is_lent) in [(1, "3/60", false), (2, "tool", false), (3, "3/60", true)] {
+        *world.lost_write.lock() = Some(name);
         // A new time has it stamped anew.
-        for time in 1..3 {
-            *world.lost_write.lock() = Some(name);
-            set_modified(&world.path("source").join(name), time).unwrap();
-            run();
-            assert!((5000..600_000).contains(&run()) && run() < 1000);
-        }
+        set_modified(&world.path("source").join(name), time).unwrap();
+        world.run("", u64::MAX, |_| {});
+        world.is_lent = is_lent;
+        let run = || world.run("", u64::MAX, |_| {});
+        assert!((5000..600_000).contains(&run()) && run() < 1000);
     }
 }
 

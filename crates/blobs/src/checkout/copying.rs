@@ -14,8 +14,8 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 impl Tree {
-    /// `to` is an empty folder, and `stamps` is a path for a new file.
-    pub fn copy_into(&self, to: &Path, stamps: &Path) -> io::Result<()> {
+    /// `to` is an empty folder, and `stamps` is a path for a new file. If it `is_checked`, wrong content is an error.
+    pub fn copy_into(&self, to: &Path, stamps: &Path, is_checked: bool) -> io::Result<()> {
         let (from, stamps) = (self.folder.join(FILES), Stamps::open(stamps)?);
         self.for_each(|entry| if entry.kind == Kind::Folder { fs::create_dir(entry.place_in(to)) } else { Ok(()) })?;
         // A folder takes one new name at a time, so the threads work far apart.
@@ -29,7 +29,9 @@ impl Tree {
                 match &entry.kind {
                     Kind::Folder | Kind::HardLink(_) => {}
                     Kind::Symlink(target) => offshoot_os::symlink(&path_from_bytes(target), &copy)?,
-                    Kind::File { .. } | Kind::More(_) => self.copy_chunks(entries, &entry.place_in(&from), &copy)?,
+                    Kind::File { .. } | Kind::More(_) => {
+                        self.copy_chunks(entries, &entry.place_in(&from), &copy, is_checked)?
+                    }
                 }
             }
             stamps.write(page.first, &vec![Stamp::UNFINISHED; page.entries.len()])
@@ -45,14 +47,22 @@ impl Tree {
     }
 
     /// `entries` are those of one file that one page has.
-    fn copy_chunks(&self, entries: &[Entry], from: &Path, to: &Path) -> io::Result<()> {
+    fn copy_chunks(&self, entries: &[Entry], from: &Path, to: &Path, is_checked: bool) -> io::Result<()> {
         let (entry, mut original) = (&entries[0], File::open(from)?);
         let mut copy = File::options().write(true).create(true).truncate(false).open(to)?;
         if cfg!(unix) && entry.mode & 0o111 != 0 {
             // `finish` waits for this.
             _ = copy.lock_shared();
         }
-        let chunks = Vec::from_iter(entries.iter().filter_map(Entry::chunk));
+        let mut chunks = Vec::new();
+        for (entry, chunk) in entries.iter().filter_map(|entry| Some((entry, entry.chunk()?))) {
+            if is_checked {
+                let Some(bytes) = entry.read_in(&original, Some(&self.receipts))? else { return crate::damaged() };
+                offshoot_os::write_at(&copy, chunk.offset, &bytes)?;
+            } else {
+                chunks.push(chunk);
+            }
+        }
         for run in chunks.chunk_by(|one, next| one.offset + u64::from(one.len) == next.offset) {
             let (start, len) = (run[0].offset, run.iter().map(|chunk| u64::from(chunk.len)).sum());
             if start > 0 {

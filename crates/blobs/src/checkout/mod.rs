@@ -37,9 +37,19 @@ const LIKENESS_OBVIOUS: usize = 80;
 /// The listings of this many trees are searched for pages.
 const LISTINGS_LEARNT_MAX: usize = 4;
 
-/// Reading a tree up to this size again costs less than a sync. That waits for all writes to the disk, and also writes the
+/// Reading a copied tree up to this size again costs less than a sync. That waits for all writes to the disk, and also writes the
 /// command's copies, which are then far slower to remove.
 const UNSYNCED_BYTES_MAX: u64 = 256 << 20;
+
+/// How a checkout's files will reach their commands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// By [`Checkout::give`].
+    Copied,
+    Lent,
+    /// Lent or linked, and read-only.
+    Shared,
+}
 
 /// Every method blocks.
 pub struct Checkout {
@@ -47,6 +57,8 @@ pub struct Checkout {
     tree: Tree,
     offer: Arc<Offer>,
     membership: Membership,
+    /// It has content that an earlier checkout wrote and never synced. What the system has cached of that may go at any time.
+    is_doubtful: bool,
     /// Tells whether the content that was written has reached the disk. It runs beside the command.
     syncing: Option<JoinHandle<bool>>,
 }
@@ -59,20 +71,21 @@ impl Checkout {
         exchange: &Arc<Exchange>,
         snapshot: u64,
         place: &Path,
-        is_read_only: bool,
+        purpose: Purpose,
         is_wanted: &(dyn Fn() -> bool + Sync),
     ) -> io::Result<Self> {
+        let is_read_only = purpose == Purpose::Shared;
         let (asker, note) =
             (Asker { exchange, snapshot, is_wanted }, Note { snapshot, is_read_only, ..Note::default() });
         let last = exchange.last_tree.lock().clone();
         let noted = last.into_iter().chain(exchange.store.trees()).filter_map(|tree| Some((Note::read(&tree)?, tree)));
         let earlier = noted.filter(|(note, _)| note.is_read_only == is_read_only).collect();
-        match Self::make_from(earlier, exchange, asker, place, note.clone()) {
+        match Self::make_from(earlier, exchange, asker, place, note.clone(), purpose) {
             // The earlier tree may be to blame, or the room that the others take.
             Err(error) if !matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::TimedOut) => {
                 exchange.give_way();
                 remove_tree(place)?;
-                Self::make_from(Vec::new(), exchange, asker, place, note)
+                Self::make_from(Vec::new(), exchange, asker, place, note, purpose)
             }
             made => made,
         }
@@ -84,6 +97,7 @@ impl Checkout {
         asker: Asker,
         place: &Path,
         note: Note,
+        purpose: Purpose,
     ) -> io::Result<Self> {
         offshoot_os::create_private_dir(&place.join(TRASH))?;
         let writes = offshoot_os::DiskWatch::begin(place);
@@ -94,7 +108,7 @@ impl Checkout {
         let mut tree = Tree { folder: place.join(TREE), listing: listing.clone(), stamps, receipts, note, laid_out };
         let trash = place.join(TRASH);
         if rank(earlier, asker.snapshot, &mut pages)?.iter().any(|it| fs::rename(it, trash.join(TREE)).is_ok()) {
-            lack = Some(take_over(&mut tree, &trash, &pages)?);
+            lack = Some(take_over(&mut tree, &trash, &pages, purpose)?);
         }
         [FILES, LINKS, SPARE].iter().try_for_each(|part| offshoot_os::create_private_dir(&tree.folder.join(part)))?;
         let (checkout, offer) = (
@@ -109,10 +123,18 @@ impl Checkout {
             fs::create_dir(tree.folder.join(SPARE))?;
             tree.note.spare_bytes = 0;
         }
-        let needs_sync = has_written && (tree.note.is_read_only || tree.note.bytes > UNSYNCED_BYTES_MAX);
+        let needs_sync = has_written && (purpose != Purpose::Copied || tree.note.bytes > UNSYNCED_BYTES_MAX);
+        let is_doubtful = tree.note.is_unsynced;
         tree.note.is_unsynced |= has_written && !needs_sync;
         let sync = || thread::Builder::new().spawn(move || writes.is_some_and(|it| it.sync().is_ok()));
-        Ok(Self { place: place.into(), tree, offer, membership, syncing: needs_sync.then(sync).transpose()? })
+        Ok(Self {
+            place: place.into(),
+            tree,
+            offer,
+            membership,
+            is_doubtful,
+            syncing: needs_sync.then(sync).transpose()?,
+        })
     }
 
     pub fn conclude(&mut self) -> io::Result<()> {
@@ -142,9 +164,14 @@ impl Checkout {
     /// copies if the disk has room for both. Otherwise they are the tree's, and it isn't kept.
     pub fn give(&mut self, work: &Path) -> io::Result<()> {
         let room = offshoot_os::free_disk_bytes(work).unwrap_or(0).saturating_sub(store::RESERVE_BYTES);
-        if room >= self.tree.note.bytes && self.tree.copy_into(work, &self.place.join(COPIED)).is_ok() {
-            self.await_tick();
-            return Ok(());
+        let copy = || self.tree.copy_into(work, &self.place.join(COPIED), self.is_doubtful);
+        match (room >= self.tree.note.bytes).then(copy) {
+            Some(Ok(())) => {
+                self.await_tick();
+                return Ok(());
+            }
+            Some(Err(error)) if self.is_doubtful && error.kind() == io::ErrorKind::InvalidData => return Err(error),
+            _ => {}
         }
         work.read_dir()?.try_for_each(|copy| remove_tree(&copy?.path()))?;
         self.lend(work)
@@ -195,8 +222,14 @@ impl Checkout {
             return Ok(());
         }
         let grown_bytes = self.tree.grown_bytes()?;
-        let Self { place, tree: Tree { folder, listing, stamps, receipts, mut note, .. }, offer, membership, syncing } =
-            self;
+        let Self {
+            place,
+            tree: Tree { folder, listing, stamps, receipts, mut note, .. },
+            offer,
+            membership,
+            syncing,
+            ..
+        } = self;
         // A later sync wouldn't tell of an earlier failure, so one that has outgrown its reading is written anew.
         let is_outgrown = note.is_unsynced && note.bytes > UNSYNCED_BYTES_MAX;
         if syncing.is_some_and(|thread| !thread.join().unwrap_or(false)) || is_outgrown {
@@ -248,7 +281,7 @@ fn rank(mut trees: Vec<(Note, PathBuf)>, snapshot: u64, pages: &mut Pages) -> io
 }
 
 /// Has `tree` inherit from the earlier one that has been moved to `trash`.
-fn take_over(tree: &mut Tree, trash: &Path, pages: &Pages) -> io::Result<u64> {
+fn take_over(tree: &mut Tree, trash: &Path, pages: &Pages, purpose: Purpose) -> io::Result<u64> {
     let (taken, folder) = (trash.join(TREE), tree.folder.clone());
     let is_folder = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_dir());
     let is_whole =
@@ -284,7 +317,7 @@ fn take_over(tree: &mut Tree, trash: &Path, pages: &Pages) -> io::Result<u64> {
     }
     let are_stamps_trusted = old.note.boot.is_some()
         && old.note.boot == offshoot_os::boot_id()
-        && (!old.note.is_unsynced || old.has_its_content(&files));
+        && (!old.note.is_unsynced || purpose == Purpose::Copied && old.has_its_content(&files));
     tree.note.is_unsynced = are_stamps_trusted && old.note.is_unsynced;
     tree.inherit(&old, pages, are_stamps_trusted)
 }

@@ -80,7 +80,7 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
 }
 
 async fn lay_out(attempt: &Arc<Attempt>, folder: &Folder, mut feeds: Feeds) -> Step<Arc<Tree>> {
-    if let Some(tree) = snapshot::Tree::check_out(attempt, folder, &mut feeds, true).await? {
+    if let Some(tree) = snapshot::Tree::check_out(attempt, folder, &mut feeds, offshoot_blobs::Purpose::Shared).await? {
         return Ok(Tree::Snapshot(tree).into());
     }
     let (failed, root) = (|error| failure("its shared files could not be laid out", error), folder.work());

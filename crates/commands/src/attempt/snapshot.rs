@@ -4,7 +4,7 @@ use super::folder::Folder;
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, trouble};
 use crate::resources::{Resources, on_thread};
 use crate::runner::lock;
-use offshoot_blobs::{Checkout, Exchange, markers};
+use offshoot_blobs::{Checkout, Exchange, Purpose, markers};
 use offshoot_graph::CommandOutcome;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -70,7 +70,7 @@ impl Tree {
         attempt: &Arc<Attempt>,
         folder: &Folder,
         feeds: &mut Feeds,
-        is_shared: bool,
+        purpose: Purpose,
     ) -> Step<Option<Self>> {
         let first = feeds.next(attempt).await?;
         let (Feed::Pieces(pieces), Some(exchange)) = (&first, attempt.resources.snapshots.exchange()) else {
@@ -83,14 +83,14 @@ impl Tree {
         let on_same_disk = folder.lasting.as_ref().map_or(folder.base(), |lasting| &lasting.aside);
         let place = on_same_disk.join(format!("{:x}", offshoot_os::random_id()));
         let tree = Self { checkout: Arc::default(), exchange, place };
-        let made = Box::pin(tree.make(attempt, feeds, snapshot, is_shared)).await;
+        let made = Box::pin(tree.make(attempt, feeds, snapshot, purpose)).await;
         if made.is_err() {
             attempt.resources.remove(tree.place.clone()).await;
         }
         made.map(|()| Some(tree))
     }
 
-    async fn make(&self, attempt: &Arc<Attempt>, feeds: &mut Feeds, snapshot: u64, is_shared: bool) -> Step<()> {
+    async fn make(&self, attempt: &Arc<Attempt>, feeds: &mut Feeds, snapshot: u64, purpose: Purpose) -> Step<()> {
         let turn = tokio::select! {
             turn = attempt.resources.snapshots.turn.acquire() => turn,
             _ = attempt.abandoned.wait() => return Err(KILLED),
@@ -98,7 +98,7 @@ impl Tree {
         let (Self { exchange, place, .. }, own) = (self.clone(), attempt.clone());
         let is_wanted = move || !own.abandoned.initialized() && !own.interrupted.initialized();
         let make = move || {
-            let made = Checkout::make(&exchange, snapshot, &place, is_shared, &is_wanted);
+            let made = Checkout::make(&exchange, snapshot, &place, purpose, &is_wanted);
             made.map_err(|error| if is_wanted() { blame(error) } else { KILLED })
         };
         let (mut checkout, mut pieces) = (on_thread(make).await?, Vec::new());
@@ -108,7 +108,7 @@ impl Tree {
             pieces.extend(more);
         }
         feeds.put_back(Feed::Pieces(pieces));
-        while is_shared && matches!(feeds.next(attempt).await?, Feed::Pieces(_)) {}
+        while purpose == Purpose::Shared && matches!(feeds.next(attempt).await?, Feed::Pieces(_)) {}
         let concluded = attempt.resources.on_disk(move || checkout.conclude().map(|()| checkout)).await;
         *self.checkout.write().await = Some(concluded.map_err(blame)?);
         Ok(())
@@ -178,10 +178,11 @@ fn blame(error: io::Error) -> CommandOutcome {
 impl Attempt {
     /// Leaves the rest of the stream in `feeds`. Only a sandbox is lent the store's own files, since nothing outlives that.
     pub(super) async fn borrow_files(self: &Arc<Self>, folder: &Folder, feeds: &mut Feeds) -> Step<()> {
-        let Some(tree) = Tree::check_out(self, folder, feeds, false).await? else { return Ok(()) };
-        let (work, modes) = (folder.work(), self.modes.clone());
         // On a disk of its own, a second copy would take the room that it has asked for.
         let is_moved = self.is_sandboxed() || self.resources.own_disk.get().is_some();
+        let purpose = if is_moved { Purpose::Lent } else { Purpose::Copied };
+        let Some(tree) = Tree::check_out(self, folder, feeds, purpose).await? else { return Ok(()) };
+        let (work, modes) = (folder.work(), self.modes.clone());
         let lend = move |checkout: &mut Checkout| {
             if !offshoot_os::HAS_MODES {
                 checkout.describe(|header| modes.note(&[header.to_piece()]))?;
