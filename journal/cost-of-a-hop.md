@@ -21,7 +21,7 @@ A hop took twice the processor time of a bare TLS one. Two processors were used.
 | The cipher reads a message where it is | 18.3 to 16.8 CPU-s for 2 GiB, with AVX-512 | Yes |
 | It decrypts into the message | 18.3 to 16.4. With both, 15.5 | Yes |
 | Either on Zen 3 | None. `ring` works only in place, and AWS-LC is slower there: 26.5 against 24.6 | `ring` still copies |
-| The CRC folds 256 bits at a time | CRCGAIN | Yes |
+| The CRC folds 256 bits at a time | 29 GB/s from the cache, where AVX-512 gives 58. Not timed by itself on Zen 3 | Yes |
 | mimalloc gets no huge pages, and the heap grows in steps of 48 MiB | `tree.flow` touches 5.8 GB in place of 6.6, with steps of 64 | Yes |
 | A bulk output waits 4 ms for more, with no thread | Five commands on 10 Gbit/s: 1.32 s (1.36) against 1.81 (1.83). A scatter gains nothing | Yes |
 | Three pipes on one machine, against one | 2.03 s against 2.52, for a tenth more CPU | Yes, as before |
