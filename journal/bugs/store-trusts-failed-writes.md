@@ -11,7 +11,7 @@ and cache what they make of them.
 **Cause.** Nothing was synced, so nobody heard of the error, and a failed write-back moves no time.
 
 **Fix.** Stamps count only after a sync of the disk that has succeeded. For a tree it runs beside the command, and for
-`cache_folders` before they are saved.
+`cache_folders` before they are saved. A small tree that is copied is [hashed instead](../cost-of-a-hop.md).
 
 **Test.** `checks/cases/store-trusts-failed-writes`.
 
