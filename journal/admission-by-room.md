@@ -37,7 +37,20 @@ Starts never stop altogether, since what runs may be waiting for one. Such a wai
 
 ## Figures
 
-Still to be measured on a quiet machine.
+`bench overload` gives a service the same runs twice: a few at a time, and all at once.
+
+| Case | 3291e3fe | Now |
+|---|---|---|
+| 500 runs for 48 engines, on an idle machine, three times: failed | 0 | 0 |
+| Its throughput against the best | 95 to 98% | 95 to 96% |
+| 200 to 500 runs on one core that other work shared: failed | 0 of 300 | 0, in five trials |
+| Its median number of roots | 162 | 10 to 18 |
+| Its throughput against the best | 71% | 72, 81, 87, 112 and 116% |
+| Its processor time against the best, twice | | 107% |
+| 80 runs for one engine: roots, and `/demand` | | 6, and 79 engines, also after the orchestrator was killed |
+
+The throughput on a shared core says more about its neighbours than about the change, and the processor time is the better guide. The old build's 1,000 runs on two cores were stopped after five minutes, so its
+failures weren't counted. With 500 runs for 48 engines, parking hardly lowered the median number of roots, since the burst is over in 20 s. The row now has 1,500, and hasn't been measured so.
 
 ## What is left
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
-/// Leases are lost at some ten times this many busy threads for each core.
+/// Busy threads for each core. Each still gets 40 ms a second, which is ample for its leases.
 pub const THREADS_FOR_ENGINES: f64 = 24.0;
 /// Fewer, so that on a machine with both, the runs that have begun go before those that haven't.
 pub const THREADS_FOR_ROOTS: f64 = 12.0;
