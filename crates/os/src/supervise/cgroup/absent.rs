@@ -15,20 +15,20 @@ pub enum Spawner {}
 #[cfg(unix)]
 pub enum Birth {}
 #[cfg(unix)]
-pub enum WaitingChild {}
+pub struct WaitingChild(std::convert::Infallible);
 
 #[cfg(unix)]
 impl WaitingChild {
     pub fn could_run(&self, _arguments: usize) -> bool {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn living(&self) -> Option<rustix::process::Pid> {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn kill(&self) {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn run(
@@ -37,7 +37,7 @@ impl WaitingChild {
         _: crate::supervise::StandardEnds,
         _before_exec: impl Fn() -> io::Result<()>,
     ) -> io::Result<(rustix::process::Pid, crate::supervise::Starting)> {
-        match self {}
+        match self.0 {}
     }
 }
 

@@ -28,19 +28,19 @@ unsafe extern "system" {
 pub struct ProcessTrees(HashMap<u64, (OwnedHandle, Option<Child>)>, HashMap<u64, u32>);
 
 /// A process can't be made here before its program is known.
-pub enum Standby {}
+pub struct Standby(std::convert::Infallible);
 
 impl Standby {
     pub fn could_run(&self, _arguments: usize) -> bool {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn is_alive(&self) -> bool {
-        match *self {}
+        match self.0 {}
     }
 
     pub fn dismiss(&self) {
-        match *self {}
+        match self.0 {}
     }
 }
 
@@ -85,7 +85,7 @@ impl ProcessTrees {
         _tag: u64,
         _: (Command, crate::supervise::StandardEnds),
     ) -> io::Result<crate::supervise::Starting> {
-        match standby {}
+        match standby.0 {}
     }
 
     /// The id of its first process. It is given once.
