@@ -50,7 +50,7 @@ Starts never stop altogether, since what runs may be waiting for one. Such a wai
 | 80 runs for one engine: roots, and `/demand` | | 6, and 79 engines, also after the orchestrator was killed |
 
 The throughput on a shared core says more about its neighbours than about the change, and the processor time is the better guide. The old build's 1,000 runs on two cores were stopped after five minutes, so its
-failures weren't counted. With 500 runs for 48 engines, parking hardly lowered the median number of roots, since the burst is over in 20 s. The row now has 1,500, and hasn't been measured so.
+failures weren't counted. With 500 runs for 48 engines, parking hardly lowered the median number of roots, since the burst is over in 20 s. With 1,500, on a loaded machine and only once, none failed, the throughput was 108% and the median was 434 roots: those at the front, and newcomers in their first seconds.
 
 ## What is left
 
