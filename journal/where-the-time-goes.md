@@ -41,7 +41,7 @@ phase the cores were idle for 54 to 68%. Saving took 2 to 7 s after the last com
 | Spare copies | Each command gave under 5 MB for a second of work, so each was worth [settling](settling.md). With 80 engines, the root took in 11 GB a run and sent 6 back out, since readers then fetch from it. Copies went on after their readers had finished | The rate is shared among the engines. The root now takes in only the outputs |
 | Every pack's `filter` runs on the root, over every reference of every file | No command ran for 13 s between the phases, with the root's one thread full. It took 22 s in a run of 46 s whose commands did next to nothing | A dropped file is passed in one step, with no checkpoints inside it |
 | The same, for each pair of a file and a pack | The run of 11,200 commands has 25 million pairs. Builds ended at 90 a second, and later at 10, where 350 were possible | Not done. The files should be dealt out by their key, once |
-| An item of a lost engine waits for that engine to wake | 20 s beside 70 idle engines, since on a full fleet no new engine comes to end the wait | See [dormancy](dormancy.md) |
+| An item of a lost engine waits for that engine to wake | 20 s beside 70 idle engines, since on a full fleet no new engine comes to end the wait | It [no longer waits](results-that-outlive.md) |
 | A pack's files are fetched only once it has its slot, and only after the last build | The rest of "waiting for files" | Not done |
 
 **Why the last were last.** In a first run, they had 4 to 7 times the typical work and started late, often on a slow machine. A second run starts those first, and its
@@ -54,6 +54,9 @@ tail is 2 s. In the run with a loss they were the builds that had waited for the
 | Sharing the rate of spare copies | First run, s | 108 | 88 |
 | | Second run, s | 83 | 77 |
 | Passing over a dropped file, and thinning checkpoints without weighing them when there is no choice | The root's main thread, in CPU-s, for 200 files of 25 MB and 160 packs on one machine | 5.2 | 2.0 |
+| Both, with [results that outlive their parent](results-that-outlive.md) and the other changes up to 32595c33, on other machines | First run, s | 88 | 80 |
+| | Second run, s | 77 | 61 |
+| | A host cut off, s | 120 | 103 |
 
 **The price of the first.** With 80 engines, only output under 0.3 MB for a second of work is copied to the run's state. The rest depends on its holder.
 
@@ -63,3 +66,23 @@ left would have copied a crowd's whole output at the end of the run. A bucket of
 
 **Found on the way.** The new messages changed the draws of a story in which readers go round frozen suppliers, and it failed. So did 5 of 12 other draws without them:
 an engine that froze before it had told its parent of its line was never reported to the holder. The story now takes all 12.
+
+## The second table, at 32595c33
+
+| Run | Time, limit | Phase | Half, 90%, all done | Computing | Waiting for files, in a slot | Taking in output | Between items | Nothing to do |
+|---|---|---|---|---:|---:|---:|---:|---:|
+| First | 80, 37 | Build | 34, 43, 48 | 65% | 31% | 5% | 3% | |
+| | | Pack | 65, 74, 79 | 32% | 41% | 1% | | 26% |
+| Second | 61, 35 | Build | 26, 27, 28 | 90% | 1% | 5% | 6% | |
+| | | Pack | 47, 56, 60 | 40% | 21% | 1% | 7% | 31% |
+| A host cut off at 22 s | 103, 36 | Build | 37, 45, 49 | 62% | 6% | 3% | 7% | 19% |
+| | | Pack | 80, 93, 94 | 24% | 14% | 1% | 5% | 56% |
+
+Shares can pass 100%, since an engine starts its next command while it takes in the last one's output.
+
+**With no fault it is now the tail.** No pack can start before the last build has ended, since a `filter` can't know sooner that it has all its files. The longest pack
+then takes 22 to 26 s by itself. In a first run the longest builds also start late, and packs wait in their slots for those. In the second run 5 s pass between the phases,
+where 13 did. The hosts write three times the data to their disks in those seconds, and the root's thread is busy for a quarter of them and the next 20, a third of that with the filters' checkpoints.
+
+**With a loss, the data went through the root again.** The lost builds were made again at once. But no pack had anything to read before the earliest of them, so the other engines stood idle for 10 s, and
+the pool let 20 of them go. Those moved their output to the root, at 150 MB/s, and the packs waited for that. Engines that hold output now stay while steps of their pool wait for their inputs.

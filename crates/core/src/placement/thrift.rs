@@ -62,6 +62,12 @@ impl Pool {
         self.usage.idle.unwrap_or(replacing.clamp(IDLE_MIN, IDLE_MAX))
     }
 
+    /// Whether users wait for their inputs. An engine that left would move its part of those to its parent, and soon be wanted again.
+    fn awaits_readers(&self, now: Time) -> bool {
+        let is_free_to_choose = self.usage.idle.is_none() && !self.usage.needs.has_gpus();
+        is_free_to_choose && !self.early.is_empty() && now < self.placed_at + IDLE_MAX
+    }
+
     pub(super) fn is_starved(&self, now: Time) -> bool {
         self.members.is_empty() && !self.waiting.is_empty() && self.lacks_engines(now)
     }
@@ -83,6 +89,8 @@ impl Placement {
             let peak = pool.thrift.demand_ended.iter().rfind(|(_, at)| is_recent(**at)).map_or(0, |(&peak, _)| peak);
             let surplus = pool.members.totals().staying.saturating_sub(peak.max(pool.thrift.demand).max(pool.min()));
             let unused = pool.staying().filter(|(_, member)| member.running.is_empty() && !is_recent(member.joined_at));
+            let keeps_holders = pool.awaits_readers(now);
+            let unused = unused.filter(|(engine, _)| !(keeps_holders && self.children[engine].may_hold));
             let mut unused = Vec::from_iter(unused.map(|(&engine, member)| (member.used, engine)));
             unused.sort_unstable();
             unused.truncate(surplus);

@@ -86,3 +86,21 @@ fn a_reader_starts_early_in_a_slot_that_the_items_leave() {
         assert_eq!(run.starts("encode-6"), 0);
     });
 }
+
+#[test]
+fn engines_that_hold_output_stay_for_the_readers_that_wait_behind_a_late_item() {
+    for (idle, engines) in [("", 4), (", idle: 10s", 1)] {
+        story(&format!(
+            r#"let workers = pool(size: 4{idle})
+            range(4) | each(n => exec(["build-{{n}}", "prelude={{min(n, 1) * 900}}", "works_ms=100", "differs_from=0"]) on workers, width: 4)
+                | exec(["pack"]) on workers | write("data")"#
+        ))
+        .with(|it| (it.settings.limits.lend_bytes_min, it.settings.limits.copy_bytes_a_worked_second) = (4, 1))
+        .tell(|run| {
+            run.keep_running("build-0");
+            run.until(|run| (1..4).all(|n| run.successes(&format!("build-{n}")) == 1));
+            run.wait_ms(60_000);
+            assert_eq!(run.engines().len(), engines);
+        });
+    }
+}
