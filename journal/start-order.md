@@ -69,6 +69,22 @@ reads its own. The `each` then sees the whole listing.
 3.8 to 4.2 (*Start and end the fetch of a local file on the engine's own thread*, reverted). The profile is flat: it is two more nodes and their checkpoints. A worker's items, which are the
 briefest, get their files as before. To spare other small files, an `each` would need two bodies, with and without the fetch.
 
+On 32 idle cores that run took 2.25, 2.26 and 2.33 s against 2.21, 2.21 and 2.25.
+
+**It failed for fresh engines.** The guess was that `job-assets-fast` would gain most, since its large asset could start first. Three runs in turn on idle cores, for each of two draws,
+gave medians of 0.77 and 0.72 s against 0.68 and 0.66, with 1.3 times the engine-seconds. So a body with `on engine()` gets its files as before, unless it has a `weight`. The cause wasn't
+found. A fetch reads only when its engine asks, where the source read ahead, and large files on a pool may pay for that too: they weren't timed.
+
+| Idle cores, three runs in turn, median / worst of time ÷ floor | Before | After |
+|---|---|---|
+| `job-video-fast` | 1.19 / 1.24 | 1.21 / 1.24 |
+| `job-build-fast` | 1.29 / 1.45 | 1.25 / 1.34 |
+| `job-release-fast` | 1.11 / 1.14 | 1.17 / 1.17 |
+| `job-photos-fast` | 8.04 / 8.34 | 8.58 / 9.05 |
+
+Sizes order none of these: [their time goes elsewhere](main-job.md#what-is-left). `job-logs-fast` was timed only on a busy machine, twice, where it took 0.86 and 0.89 of its earlier time.
+A chunked video job on six hosts, with a recursion in each item, took 1.68 of its floor in a first run, and 1.10 in a second and a third.
+
 **Inner steps.** An `each` is known by its name with the items around it left blank, and those are hashed into each item's key. A hand-off gets the lengths inside it with its plans, and
 returns what it has seen when it ends. Playing both orders through means nothing for the items of many runs of one `each`, so there it is enough that one took twice the mean, and 0.3 s.
 

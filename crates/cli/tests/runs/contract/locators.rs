@@ -252,7 +252,7 @@ fn a_large_file_starts_before_its_turn_and_keeps_its_place_in_the_result() {
     let folder = Folder::new();
     let sizes = [vec![300_000; 40], vec![5 * MIB]].concat();
     let all = Vec::from_iter(sizes.iter().enumerate().flat_map(|(n, &size)| folder.input(&format!("in/{n:02}"), size)));
-    for place in ["", "on engine()", "on pool(size: 3)"] {
+    for place in ["", "on pool(size: 3)"] {
         let each = format!(r#"each(f => f.data | exec(["cat"]) {place}, width: 3, label: f => f.path)"#);
         let ended =
             folder.start_body(&format!(r#"read_files("in/*") | {each} | write("out")"#), "--no-cache").succeeds();

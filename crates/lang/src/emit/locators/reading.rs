@@ -235,7 +235,9 @@ impl<'a> Search<'a> {
         let (mut seen, mut pending, mut has_command) = (BTreeSet::from([*body]), vec![*body], false);
         while let Some(id) = pending.pop() {
             for node in &self.wiring.graphs[id as usize].nodes {
-                if runs_once(&node.op) {
+                // Fresh engines get their files sooner from a source that reads ahead: see `journal/start-order.md`.
+                let is_on_engine = matches!(node.op, Op::Scope { place: Place::Engine(_), .. });
+                if runs_once(&node.op) || is_on_engine && weight.is_none() {
                     return false;
                 }
                 // A worker's items are too many and too brief to pay for a step each.
