@@ -85,4 +85,4 @@ then takes 22 to 26 s by itself. In a first run the longest builds also start la
 where 13 did. The hosts write three times the data to their disks in those seconds, and the root's thread is busy for a quarter of them and the next 20, a third of that with the filters' checkpoints.
 
 **With a loss, the data went through the root again.** The lost builds were made again at once. But no pack had anything to read before the earliest of them, so the other engines stood idle for 10 s, and
-the pool let 20 of them go. Those moved their output to the root, at 150 MB/s, and the packs waited for that. Engines that hold output now stay while steps of their pool wait for their inputs.
+the pool let 55 of them go. Those moved their output to the root, at 150 MB/s, and the packs waited for that. Engines that hold output now stay while steps of their pool wait for their inputs.
