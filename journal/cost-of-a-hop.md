@@ -55,7 +55,30 @@ The second would hold every first command up for the whole disk's writes. The sy
 tree of up to 256 MiB a hash replaces it. It is checked when the tree is taken, which repairs it, and again in the copy, since cached pages may go in between.
 Lent and larger trees are synced as before.
 
-Eight threads copied neighbouring pages of the listing, and so spun on one folder's lock for 0.35 s. They now work far apart.
+Eight threads copied neighbouring pages of the listing, and so spun on one folder's lock for 0.35 s. They now work far apart. Later runs are no faster for that and the hashing together.
+
+## All together
+
+Three rounds in turn on 32 idle cores without AVX-512, with link-time optimisation only within each crate. The new build has other work of the same day too. Worst in brackets.
+
+| Row | `3291e3fe` | Now | Target |
+|---|---:|---:|---|
+| `cat`, GB/s | 1.03 (1.02) | 1.12 (1.10) | 1.3: missed. A shell's pipe gave 0.88 to 1.22 |
+| `tree`, GB/s | 1.02 (1.01) | 1.18 (1.05) | 1.5: missed |
+| Its CPU-s/GB | 16.3 (16.5) | 15.1 (15.3) | 12: missed |
+| `relay`, GB/s | 1.03 (1.02) | 1.25 (1.23) | 1.5: missed |
+| Its CPU-s/GB | 11.7 (12.2) | 11.6 (11.8) | |
+| `command-files`, a second | 19,905 (7,160) | 20,318 (18,769) | 50,000: missed |
+| `capped-pair` with 4 GB, s | | 1.68 (1.70) | 1.25 times the floor of 1.28: missed, at 1.31 |
+| `capped-stream` with 4 GB, s | | 2.32 (2.50) | |
+
+| On 10 Gbit/s, s | Now | Ray | Dask | Over the best | Target |
+|---|---:|---:|---:|---:|---|
+| Chain | 1.29 (1.32) | 1.80 | 2.61 | 0.72 | 0.5: missed |
+| Scatter | 0.98 (0.99) | 1.17 | 1.39 | 0.84 | 0.8: missed |
+| Fan-out | 1.02 (1.13) | 1.35 | 1.82 | 0.76 | 0.45: missed |
+
+The fan-out had 0.64 in an earlier sitting. The old build wasn't run beside it, so a loss isn't ruled out. From S3 and back wasn't timed against the peers.
 
 ## What stands in the way
 
