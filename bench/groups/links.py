@@ -1,9 +1,11 @@
 """How well each plain shape of run uses the links, when every engine has a machine of its own. Commands do no work."""
 
+import subprocess
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
+from pathlib import Path
 
 from groups.waits import FULL_TREE_BYTES
 from harness import capped_job, checks, inputs
@@ -21,6 +23,7 @@ OBJECTS_PER_WORKER = 4
 SMALL_OBJECT_BYTES = 200_000
 NESTED_OTHER_ENGINES = 10
 TREE_ENGINES = 80
+CLOUD_CONNECTION_MBIT = 5000
 
 
 @dataclass(frozen=True)
@@ -122,6 +125,32 @@ def tree(trial: Trial, load: Load) -> Job:
     return Job("tree", {"source": source}, check, load.mbit, TREE_ENGINES, payload=load.size, least=load.size)
 
 
+def capped_pair(trial: Trial, load: Load) -> Job:
+    source = trial.tree_folder(load.size)
+
+    def check(run: Run) -> None:
+        digests = [trial.once(checks.file_sha256, file) for file in sorted(source.iterdir())]
+        checks.check_bytes(run.out, checks.as_lines(digests))
+
+    job = Job("links_pair", {"source": source}, check, load.mbit, load.workers, payload=load.size, least=load.size)
+    return replace(job, connection_mbit=CLOUD_CONNECTION_MBIT)
+
+
+def capped_stream(trial: Trial, load: Load) -> Job:
+    source = trial.random_file(load.size)
+
+    def check(run: Run) -> None:
+        checks.check_bytes(run.out, trial.once(cksum, source))
+
+    job = Job("links_stream", {"source": source}, check, load.mbit, load.workers, payload=load.size, least=load.size)
+    return replace(job, connection_mbit=CLOUD_CONNECTION_MBIT)
+
+
+def cksum(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return subprocess.check_output(["cksum"], stdin=file)
+
+
 def scaled(job: Callable[[Trial, Load], Job], full: Load, trial: Trial) -> Job:
     return job(trial, trial.scaled(full, Load(full.size // QUICK_DIVISOR, full.mbit, QUICK_WORKERS)))
 
@@ -137,6 +166,7 @@ USUAL = Load(256 * MB, mbit=400, workers=16)
 STORED = Load(2000 * MB, mbit=200, workers=16)
 STORED_QUARTER = Load(500 * MB, mbit=200, workers=4)
 TREE = Load(FULL_TREE_BYTES, mbit=800, workers=TREE_ENGINES)
+CLOUD = Load(8000 * MB, mbit=25_000, workers=1)
 ROWS = [
     row("fanout", "One build to 16 shards", fanout, USUAL, 1.5),
     row("fanout-slow", "One build to 16 shards", fanout, Load(128 * MB, mbit=100, workers=16), 1.3),
@@ -154,6 +184,8 @@ ROWS = [
     row("busy", "A pool of 4 whose work takes as long as its transfer", busy, Load(384 * MB, 100, 4), 1.35, False),
     row("busy-far", "The same, with the root 70 ms away", busy_far, Load(384 * MB, 100, 4), None, False),
     row("compressible", "The start of /usr/lib, over one hop", compressible, USUAL, 0.6),
+    row("capped-pair", "Four files to one host, at 5 Gbit/s a connection", capped_pair, CLOUD, 1.25, False),
+    row("capped-stream", "One file to a command, at 5 Gbit/s a connection", capped_stream, CLOUD, None, False),
     row("links-tree", "tree.flow on 80 engines", tree, TREE, None, False),
 ]  # fmt: skip
 ROUGH_ROWS = [capped_job.rough_row("links-tree", partial(scaled, tree, TREE))]

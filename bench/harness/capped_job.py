@@ -44,6 +44,7 @@ class Job:
     root_capped: bool = True
     round_trip: float = 0
     """In seconds, between the root and the hosts."""
+    connection_mbit: int | None = None
     objects: Path | None = None
     """A folder that is put at `OBJECTS_IN`. What the run writes at `OBJECTS_OUT` is then fetched to `Run.out`."""
 
@@ -82,7 +83,7 @@ def measure(trial: Trial, job: Job, is_rough: bool = False) -> Samples:
     hosts = job.workers + OTHER_HOSTS
     rates = [job.mbit if job.root_capped else None, *[job.mbit] * hosts, *([None] if job.objects else [])]
     with ExitStack() as stack:
-        network = stack.enter_context(capped_network(rates, job.round_trip))
+        network = stack.enter_context(capped_network(rates, job.round_trip, job.connection_mbit))
         machines, parameters, store = network.machines[: 1 + hosts], job.parameters, None
         if job.objects:
             store = stack.enter_context(object_store(trial, network.machines[-1]))

@@ -17,6 +17,10 @@ from harness.delay_line import CLONE_NEWNET, long_cable
 from harness.failure import require
 
 BUCKET = "burst 512kb latency 50ms"
+# A prime, so that two connections seldom share a class.
+CONNECTION_CLASSES = 1021
+# Classic BPF that gives class 1:(2 + (source port + destination port) % CONNECTION_CLASSES), for IPv4 without options.
+CLASS_OF_CONNECTION = f"7,40 0 0 34,7 0 0 0,40 0 0 36,12 0 0 0,148 0 0 {CONNECTION_CLASSES},4 0 0 {0x10002},22 0 0 0"
 
 
 @dataclass(frozen=True)
@@ -91,11 +95,21 @@ def cap(enter: Sequence[str], device: str, mbit: int) -> None:
     configure(enter, "tc", "-batch", "-", script=[f"qdisc add dev {device} root tbf rate {mbit}mbit {BUCKET}"])
 
 
+def cap_connections(enter: Sequence[str], device: str, mbit: int) -> None:
+    """Only a machine's own end has these. The link's cap is at the switch, on the way to the other machine."""
+    rate = f"htb rate {mbit}mbit burst 512kb cburst 512kb quantum 65536"
+    classes = [f"class add dev {device} parent 1: classid 1:{2 + n:x} {rate}" for n in range(CONNECTION_CLASSES)]
+    classify = f"filter add dev {device} parent 1: bpf bytecode '{CLASS_OF_CONNECTION}'"
+    configure(enter, "tc", "-batch", "-", script=[f"qdisc add dev {device} root handle 1: htb", *classes, classify])
+
+
 @contextmanager
-def capped_network(rates: Sequence[int | None], round_trip: float = 0) -> Iterator[Network]:
+def capped_network(
+    rates: Sequence[int | None], round_trip: float = 0, connection_mbit: int | None = None
+) -> Iterator[Network]:
     """One machine for each rate, which is its link's Mbit/s in each direction, or None for no cap.
 
-    The first machine is `round_trip` seconds from the others.
+    The first machine is `round_trip` seconds from the others. No connection carries more than `connection_mbit`.
     """
     with ExitStack() as stack:
         hub = new_namespace(stack)
@@ -107,5 +121,8 @@ def capped_network(rates: Sequence[int | None], round_trip: float = 0) -> Iterat
             machines.append(set_up(namespace, number, len(rates)))
             if mbit:
                 cap(switch, port(number), mbit)
+            if connection_mbit:
+                cap_connections(machines[number].enter, "uplink", connection_mbit)
+            elif mbit:
                 cap(machines[number].enter, "uplink", mbit)
         yield Network(switch, machines)

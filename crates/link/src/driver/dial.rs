@@ -158,9 +158,8 @@ async fn connect_through(task: &PipeTask, relay: Peer, patience: Duration) -> Re
 /// Whether a lease depends on the pipe, and the rank of the newest connection to its peer. A lease isn't renewed while the
 /// control pipe beside it is stuck.
 fn urgency_and_rank(state: &mut State, pipe: usize) -> (bool, Option<u64>) {
-    let pipes = state.session.pipes();
-    let newest = pipes.iter().filter_map(|pipe| Some(pipe.terms()?.rank)).max();
-    (pipes.len() > URGENT && [CONTROL, URGENT].contains(&pipe), newest)
+    let newest = state.session.pipes().iter().filter_map(|pipe| Some(pipe.terms()?.rank)).max();
+    (state.session.carries_leases() && [CONTROL, URGENT].contains(&pipe), newest)
 }
 
 /// Gives nothing if the relay is full.

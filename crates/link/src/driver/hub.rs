@@ -107,9 +107,9 @@ impl Hub {
         self.with_contact(to, |contact| {
             let mut state = contact.lock();
             state.peer = to;
-            let pipe = state.session.push(Instant::now(), class, message);
+            let (pipe, others) = state.session.push(Instant::now(), class, message);
             drop(state);
-            contact.wake(self, pipe);
+            others.chain([pipe]).for_each(|pipe| contact.wake(self, pipe));
         });
     }
 

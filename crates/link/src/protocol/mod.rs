@@ -1,6 +1,7 @@
 //! What to send, resend, acknowledge and dial, with no I/O and no clock.
 
 mod assembly;
+mod breadth;
 mod frame;
 mod headway;
 mod outbox;

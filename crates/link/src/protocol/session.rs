@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use super::breadth::{BULK_PIPES_MAX, Breadth, Way};
 use super::frame::Piece;
 use super::outbox::Message;
 use super::pipe::{Patience, Pipe, Upkeep};
@@ -10,23 +11,17 @@ use super::throttle::{Path, Throttle};
 use crate::TrafficClass;
 
 pub const CONTROL: usize = 0;
-const FIRST_BULK: usize = 1;
-/// It follows the bulk pipes.
-pub const URGENT: usize = 4;
-pub const PIPES_MAX: usize = 5;
+pub const URGENT: usize = 1;
+pub(super) const FIRST_BULK: usize = 2;
+pub const PIPES_MAX: usize = FIRST_BULK + BULK_PIPES_MAX;
 
 /// A message for a remote peer goes in fragments of this size, so that a break costs no more than what was on its way.
 const FRAGMENT_BYTES_MAX: usize = 64 << 10;
 
 /// A bulk pipe with this much unwritten is behind, and messages go to another.
-const BACKLOG_BYTES: usize = 1 << 20;
+const BACKLOG_BYTES: usize = 256 << 10;
 /// Beyond this, the control pipe takes only what it must. Nothing throttles it.
 const CONTROL_BACKLOG_BYTES: usize = 64 << 10;
-/// Another pipe is opened when all have been behind for this long.
-const BACKLOG_PATIENCE: Duration = Duration::from_millis(30);
-/// On a short path one pipe keeps up with 10 Gbit/s. Below this rate, more would only cost CPU and have later messages
-/// share the link with the earlier ones that their reader waits for.
-const WIDENING_BYTES_A_SECOND_MIN: f64 = 1.5e9;
 /// How long control messages may still take to leave once their peer is forgotten.
 const FAREWELL_GRACE: Duration = Duration::from_millis(500);
 
@@ -54,9 +49,9 @@ pub struct Session {
     pipes: Vec<Pipe>,
     /// Only for a remote peer.
     throttle: Option<Throttle>,
-    behind_since: Option<Instant>,
-    /// By the bulk pipes to a remote peer, since then.
-    written_bytes: usize,
+    breadth: Breadth,
+    /// Whether either side has asked for the urgent pipe.
+    carries_leases: bool,
     /// Whether the peer was forgotten, and nothing has been sent to it since.
     forgotten: bool,
 }
@@ -66,11 +61,12 @@ impl Session {
         let patience = Patience { until_redial: Some(silence), until_hang_up: silence * CROWDED_SILENCES };
         let pipes = vec![Pipe::new(now, silence, patience, control_upkeep, seed)];
         let throttle = (distance == Distance::Remote).then(|| Throttle::new(now, silence));
-        Session { silence, seed, pipes, throttle, behind_since: None, written_bytes: 0, forgotten: false }
+        Session { silence, seed, pipes, throttle, breadth: Breadth::new(now), carries_leases: false, forgotten: false }
     }
 
     pub fn pipe(&mut self, now: Instant, index: usize) -> &mut Pipe {
         assert!(index < PIPES_MAX);
+        self.carries_leases |= index == URGENT;
         while self.pipes.len() <= index {
             self.pipes.reserve_exact(1);
             let is_urgent = self.pipes.len() == URGENT;
@@ -91,6 +87,10 @@ impl Session {
         &mut self.pipes[CONTROL]
     }
 
+    pub fn carries_leases(&self) -> bool {
+        self.carries_leases
+    }
+
     pub fn is_forgotten(&self) -> bool {
         self.forgotten
     }
@@ -105,24 +105,25 @@ impl Session {
         self.pipes.iter().any(|pipe| pipe.shuns_direct(now))
     }
 
-    /// Queues a message, and returns the pipe that has new work.
-    pub fn push(&mut self, now: Instant, class: TrafficClass, message: Message) -> usize {
+    /// Queues a message, and returns its pipe, and any others that have new work.
+    pub fn push(&mut self, now: Instant, class: TrafficClass, message: Message) -> (usize, Range<usize>) {
         self.forgotten = false;
         let index = match class {
             // Once that pipe exists, even unconnected, the control pipe passes a full relay.
             TrafficClass::Urgent if self.pipe(now, URGENT).was_ever_connected() => URGENT,
             TrafficClass::Control | TrafficClass::Urgent => CONTROL,
             TrafficClass::Either if self.pipes[CONTROL].unacknowledged_bytes() < CONTROL_BACKLOG_BYTES => CONTROL,
-            TrafficClass::Bulk | TrafficClass::Either => self.choose_bulk_pipe(now),
+            TrafficClass::Bulk | TrafficClass::Either => self.choose_bulk_pipe(),
         };
         if self.throttle.is_some() && message.bytes() > FRAGMENT_BYTES_MAX {
             message.into_fragments(FRAGMENT_BYTES_MAX).for_each(|fragment| self.pipe(now, index).push(now, fragment));
         } else {
             self.pipe(now, index).push(now, message);
         }
-        // A pipe that is behind is already being worked on, so only the new one needs attention.
-        let widened = (class == TrafficClass::Bulk).then(|| self.widen(now)).flatten();
-        widened.unwrap_or(index)
+        if index >= FIRST_BULK {
+            self.note_bulk(now, 0);
+        }
+        (index, if class == TrafficClass::Bulk { self.widen(now) } else { 0..0 })
     }
 
     /// [`Pipe::poll_transmit`], within what the throttle allows. It must follow each read.
@@ -140,7 +141,7 @@ impl Session {
         if index == CONTROL {
             if let Some(throttle) = throttle.filter(|throttle| throttle.awaits_answer() && !pipe.is_pinging()) {
                 throttle.handle_answer(now);
-                wake = FIRST_BULK..URGENT;
+                wake = FIRST_BULK..PIPES_MAX;
             }
             throttle = None;
         }
@@ -148,14 +149,16 @@ impl Session {
         budget = throttle.as_mut().map_or(budget, |throttle| budget.min(throttle.allowance(now)));
         pipe.poll_transmit(now, budget, awaiting, out);
         let mut wake_at = pipe.poll_timeout(budget > 0);
+        let written = unwritten - pipe.unwritten_bytes();
         if let Some(throttle) = throttle {
             wake_at = wake_at.into_iter().chain(throttle.poll_timeout(now)).min();
-            let written = unwritten - pipe.unwritten_bytes();
-            self.written_bytes += if self.behind_since.is_some() { written } else { 0 };
             if throttle.handle_written(now, written) {
                 self.control().ping();
-                wake = CONTROL..FIRST_BULK;
+                wake = CONTROL..URGENT;
             }
+        }
+        if index >= FIRST_BULK && written > 0 {
+            self.note_bulk(now, written);
         }
         wake.end = wake.end.min(self.pipes.len());
         Transmitted { wake_at, wake }
@@ -169,34 +172,46 @@ impl Session {
     pub fn forget(&mut self, now: Instant) {
         self.throttle.iter_mut().for_each(|throttle| *throttle = Throttle::new(now, self.silence));
         self.forgotten = true;
-        self.behind_since = None;
+        self.breadth = Breadth::new(now);
         for (index, pipe) in self.pipes.iter_mut().enumerate() {
             pipe.forget(now, if index == CONTROL { FAREWELL_GRACE } else { Duration::ZERO });
         }
     }
 
-    /// The first pipe that isn't behind, since fewer pipes mean fewer threads and less reordering.
-    fn choose_bulk_pipe(&mut self, now: Instant) -> usize {
-        let connected =
-            self.pipes.iter().enumerate().take(URGENT).skip(FIRST_BULK).filter(|(_, pipe)| pipe.terms().is_some());
-        let backlogs = connected.map(|(index, pipe)| (pipe.unwritten_bytes().max(BACKLOG_BYTES - 1), index));
-        let (backlog, index) = backlogs.min().unwrap_or((0, FIRST_BULK));
-        if self.behind_since.is_none() {
-            self.written_bytes = 0;
-        }
-        self.behind_since = (backlog >= BACKLOG_BYTES).then(|| self.behind_since.unwrap_or(now));
-        index
+    /// Those of the bulk pipes in use that are connected.
+    fn bulk_pipes(&self) -> impl Iterator<Item = (usize, &Pipe)> {
+        let used = self.pipes.iter().enumerate().skip(FIRST_BULK).take(self.breadth.pipes());
+        used.filter(|(_, pipe)| pipe.terms().is_some())
     }
 
-    fn widen(&mut self, now: Instant) -> Option<usize> {
-        let since = self.behind_since.filter(|since| now >= *since + BACKLOG_PATIENCE)?;
-        self.behind_since = None;
-        let is_slow = (self.written_bytes as f64) < WIDENING_BYTES_A_SECOND_MIN * (now - since).as_secs_f64();
-        if self.throttle.as_ref().is_some_and(|it| it.is_strained() || (is_slow && !it.is_far())) {
-            return None;
+    /// The first pipe that isn't behind, since fewer pipes mean fewer threads and less reordering.
+    fn choose_bulk_pipe(&self) -> usize {
+        let backlogs = self.bulk_pipes().map(|(index, pipe)| (pipe.unwritten_bytes().max(BACKLOG_BYTES), index));
+        backlogs.min().map_or(FIRST_BULK, |(_, index)| index)
+    }
+
+    fn note_bulk(&mut self, now: Instant, written_bytes: usize) {
+        let busy = self.bulk_pipes().filter(|(_, pipe)| pipe.unwritten_bytes() > 0).count();
+        self.breadth.note(now, busy, written_bytes);
+    }
+
+    /// Gives the pipes that may have been told to connect.
+    fn widen(&mut self, now: Instant) -> Range<usize> {
+        let way = match &self.throttle {
+            None => Way::SameMachine,
+            Some(throttle) if throttle.is_strained() => Way::Strained,
+            Some(throttle) if throttle.is_far() => Way::Far,
+            Some(_) => Way::Near,
+        };
+        if !self.breadth.review(now, way, self.bulk_pipes().count()) {
+            return 0..0;
         }
-        let spare = (FIRST_BULK..URGENT).find(|&index| self.pipes.get(index).and_then(Pipe::terms).is_none())?;
-        self.pipe(now, spare).connect();
-        Some(spare)
+        let used = FIRST_BULK..FIRST_BULK + self.breadth.pipes();
+        for index in used.clone() {
+            if self.pipe(now, index).terms().is_none() {
+                self.pipes[index].connect();
+            }
+        }
+        used
     }
 }

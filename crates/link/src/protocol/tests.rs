@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 
 use super::frame::Portion;
+use super::session::FIRST_BULK;
 use super::*;
 use crate::TrafficClass;
 
@@ -269,7 +270,7 @@ fn a_request_to_dial_replaces_an_old_connection_but_not_one_that_it_crossed() {
     world.send(0, TrafficClass::Bulk, "hello".into());
     for (wait, expected_dials) in [(SILENCE / 10, 1), (SILENCE, 2)] {
         world.run(wait);
-        world.sessions[0].pipe(world.now, 1).reconnect(world.now);
+        world.sessions[0].pipe(world.now, FIRST_BULK).reconnect(world.now);
         world.run(SILENCE / 10);
         assert_eq!(world.dials, expected_dials);
     }
@@ -320,7 +321,7 @@ fn only_a_lasting_backlog_opens_another_bulk_pipe() {
         world.run(SILENCE / 4);
         assert_eq!(world.wires.len(), expected_wires);
     }
-    assert_eq!(world.sessions[0].push(world.now, TrafficClass::Bulk, Message::new(vec![large])), 2);
+    assert_eq!(world.sessions[0].push(world.now, TrafficClass::Bulk, Message::new(vec![large])).0, FIRST_BULK + 1);
 }
 
 #[test]
