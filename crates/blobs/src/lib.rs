@@ -8,6 +8,15 @@
 //! Nothing in a store is trusted. A file counts if its `stamp` shows that it hasn't changed since it was written, and a
 //! chunk if it has the right hash, or one of the `receipts`.
 
+
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *V
+    }};
+}
+
 mod blob;
 mod checkout;
 mod copies;

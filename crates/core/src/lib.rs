@@ -16,6 +16,15 @@
 //! | `recorder` | Beside the engine, and for longer: the tapes of attempts that may lie dormant | Graphs, or other engines |
 //! | `wire` | The formats of messages and of the journal | |
 
+
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *V
+    }};
+}
+
 mod budget;
 mod checkpoints;
 mod coordinator;

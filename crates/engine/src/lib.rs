@@ -3,6 +3,15 @@
 //! `driver` holds the core and carries out its actions. [`Root`] adds what only a run's first engine has: the
 //! journal, events, logs, the orchestrator and the control endpoint. [`run_child`] is every other engine.
 
+
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *V
+    }};
+}
+
 mod archive;
 mod blobs;
 mod child;

@@ -95,7 +95,7 @@ impl Resident {
         // Huge pages stay once they are made, so any backlog may be the start of a storm.
         let backlog_max = if self.thrift == Thrift::Lavish { LAVISH_BACKLOG_MAX } else { 0 };
         self.busy_since = (is_busy && backlog <= backlog_max).then(|| self.busy_since.unwrap_or(now));
-        let patience = if self.heap.bytes() < LAVISH_AT_ONCE_HEAP_BYTES { LAVISH_AFTER } else { Duration::ZERO };
+        let patience = if self.heap.bytes() < (x!("X_ONCE", 8) as u64) << 20 { LAVISH_AFTER } else { Duration::ZERO };
         let thrift = match () {
             () if is_near => Thrift::Frugal,
             () if self.busy_since.is_some_and(|since| now >= since + patience) => Thrift::Lavish,

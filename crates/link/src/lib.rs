@@ -9,6 +9,15 @@
 //!
 //! Nothing here limits how much is queued: callers bound that by credit.
 
+
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *V
+    }};
+}
+
 mod driver;
 mod keys;
 mod network;

@@ -2,6 +2,15 @@
 //!
 //! Linux is built and tested. Windows is tested only under Wine, and macOS is only type-checked.
 
+
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *V
+    }};
+}
+
 mod access;
 mod clock;
 mod cloud;

@@ -105,6 +105,10 @@ impl Checkout {
             fs::create_dir(tree.folder.join(SPARE))?;
             tree.note.spare_bytes = 0;
         }
+        if x!("X_SYNC", 2) == 1 && has_written {
+            _ = writes.as_ref().map(|it| it.sync());
+        }
+        let has_written = has_written && x!("X_SYNC", 2) == 2;
         let sync = || thread::Builder::new().spawn(move || writes.is_some_and(|it| it.sync().is_ok()));
         Ok(Self { place: place.into(), tree, offer, membership, syncing: has_written.then(sync).transpose()? })
     }

@@ -111,7 +111,7 @@ impl Streams {
     }
 
     pub(super) fn first_window(&self) -> u64 {
-        FIRST_WINDOW_CHUNKS * self.limits.chunk_bytes_max
+        x!("X_WIN", 8) as u64 * self.limits.chunk_bytes_max
     }
 
     pub fn share(&self) -> u64 {

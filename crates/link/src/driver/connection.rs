@@ -81,7 +81,10 @@ impl Connection {
             let mut rest = &mut buffer[..kept + read];
             while let Some(length) = records::record_bytes(rest)?.filter(|length| *length <= rest.len()) {
                 let (record, after) = rest.split_at_mut(length);
-                self.decoder.feed(self.opener.open(record)?, frames)?;
+                match (x!("X_FUSE", 0) & 2 == 2 && length > 100).then(|| self.decoder.room(length - 22)).flatten() {
+                    Some(room) => self.opener.open_into(record, room)?,
+                    None => self.decoder.feed(self.opener.open(record)?, frames)?,
+                }
                 rest = after;
             }
             self.unfinished_record = rest.to_vec();

@@ -49,7 +49,7 @@ impl Place {
         let shared = memory_bytes / MEMORY_BYTES_PER_SHARED_BYTE;
         match self {
             Place::Shared => shared.clamp(SHARED_SLICE_BYTES_MIN, SHARED_SLICE_BYTES_MAX) as usize,
-            Place::OwnThread => OWN_SLICE_BYTES,
+            Place::OwnThread => x!("X_SLICE", 256) << 10,
         }
     }
 }
@@ -105,7 +105,7 @@ impl Courtesy {
     pub fn after_moving(&mut self, bytes: usize) {
         self.bytes += bytes;
         let now = Instant::now();
-        if self.bytes >= Self::EVERY_BYTES && self.withheld_until.is_none_or(|until| until <= now) {
+        if self.bytes >= x!("X_YIELD", 64) << 10 && self.withheld_until.is_none_or(|until| until <= now) {
             self.bytes = 0;
             std::thread::yield_now();
             self.withheld_until = (now.elapsed() > Self::ABSENCE_MAX).then_some(now + PERIOD);

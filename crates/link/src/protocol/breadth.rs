@@ -101,9 +101,9 @@ impl Breadth {
         let is_fast = bytes_a_second >= TRIED_BYTES_A_SECOND_MIN * self.pipes as f64;
         if connected_pipes < self.pipes {
             return true;
-        } else if way != Way::Near && self.pipes < UNTRIED_PIPES_MAX {
+        } else if way != Way::Near && self.pipes < x!("X_PIPES", 3) {
             self.pipes += 1;
-        } else if way != Way::SameMachine && is_fast && self.pipes < BULK_PIPES_MAX && now >= self.rests_until {
+        } else if way != Way::SameMachine && is_fast && self.pipes < x!("X_TRIED", 8) && now >= self.rests_until {
             self.trial = Some(Trial { pipes: self.pipes, bytes_a_second });
             (self.pipes, self.rests_until) = (BULK_PIPES_MAX.min(self.pipes * 2), now + REST_MIN);
         } else {

@@ -152,6 +152,17 @@ impl Decoder {
         Ok(())
     }
 
+    pub fn room(&mut self, bytes: usize) -> Option<&mut [u8]> {
+        if bytes >= self.body_missing {
+            return None;
+        }
+        let at = self.body.len();
+        let room = self.body.spare_capacity_mut().as_mut_ptr().cast();
+        unsafe { self.body.set_len(at + bytes) };
+        self.body_missing -= bytes;
+        Some(unsafe { std::slice::from_raw_parts_mut(room, bytes + 1) })
+    }
+
     pub fn is_inside_frame(&self) -> bool {
         self.header_filled > 0 || self.body_missing > 0
     }

@@ -369,7 +369,7 @@ impl Pipe {
                 Frame::Signal(other) => arrivals.signals.push(other),
             }
         }
-        if ack_now || attachment.unacknowledged_bytes >= ACK_BYTES {
+        if ack_now || attachment.unacknowledged_bytes >= x!("X_ACK", 512) << 10 {
             attachment.ack_due = Some(now);
         } else if ack_soon {
             attachment.ack_due.get_or_insert(now + ACK_DELAY);

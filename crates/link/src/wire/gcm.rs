@@ -36,7 +36,7 @@ macro_rules! with_library {
 impl Key {
     pub fn new(secret: &[u8]) -> Option<Key> {
         #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
-        if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") && x!("X_FUSE", 0) == 0 {
             return Key::of_ring(secret);
         }
         Key::of_aws_lc(secret)
@@ -57,6 +57,17 @@ impl Key {
             let (nonce, header) = (library::Nonce::assume_unique_for_key(nonce), library::Aad::from(header));
             key.seal_in_place_separate_tag(nonce, header, text).ok()?.as_ref().try_into().ok()
         })
+    }
+
+    pub fn seal_apart(&self, nonce: [u8; NONCE_BYTES], header: &[u8], text: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        let Key::AwsLc(key) = self else { return None };
+        key.seal_out_of_place_append(aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header), text, &[23], out).ok()
+    }
+
+    pub fn open_apart(&self, nonce: [u8; NONCE_BYTES], header: &[u8], sealed: &[u8], out: &mut [u8]) -> Option<()> {
+        let Key::AwsLc(key) = self else { return None };
+        let (text, tag) = sealed.split_at(sealed.len() - TAG_BYTES);
+        key.open_separate_gather(aws_lc::Nonce::assume_unique_for_key(nonce), aws_lc::Aad::from(header), text, tag, out).ok()
     }
 
     /// Checks a text that its tag follows, and decrypts it in place.

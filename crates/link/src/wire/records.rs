@@ -83,6 +83,16 @@ impl Sealer {
         let mut start = out.len();
         for mut piece in pieces {
             while !piece.is_empty() {
+                if x!("X_FUSE", 0) & 1 == 1 && piece.len() >= 2048 {
+                    self.seal_from(start, out)?;
+                    let taken;
+                    (taken, piece) = piece.split_at(piece.len().min(PLAIN_BYTES_MAX));
+                    let (header, nonce) = (header(taken.len()), self.0.next_nonce(taken.len())?);
+                    out.extend_from_slice(&header);
+                    self.0.key.seal_apart(nonce, &header, taken, out).ok_or_else(damaged)?;
+                    start = out.len();
+                    continue;
+                }
                 out.resize(out.len().max(start + HEADER_BYTES), 0);
                 let full = start + HEADER_BYTES + PLAIN_BYTES_MAX;
                 let taken;
@@ -119,6 +129,11 @@ impl Opener {
 
     pub fn offset(&self) -> u64 {
         self.0.offset
+    }
+
+    pub fn open_into(&mut self, record: &[u8], out: &mut [u8]) -> io::Result<()> {
+        let nonce = self.0.next_nonce(out.len() - 1)?;
+        self.0.key.open_apart(nonce, &record[..HEADER_BYTES], &record[HEADER_BYTES..], out).ok_or_else(damaged)
     }
 
     /// Checks one whole record and decrypts it in place. Peers don't pad, so padding is refused.

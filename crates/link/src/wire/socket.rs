@@ -23,7 +23,7 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
         // Within one machine, pacing only costs timers.
         offshoot_os::send_unpaced(stream);
     }
-    offshoot_os::limit_unsent_bytes(stream, if is_local { LOCAL_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX })
+    offshoot_os::limit_unsent_bytes(stream, (if is_local { x!("X_LOWAT", 32) } else { x!("X_LOWAT", 128) }) as u32 * 1024)
 }
 
 /// `is_near` is shared by all connections to the peer, and is set by the first that finds a short path.

@@ -13,6 +13,9 @@ pub fn tune_allocator() {
     // Buffers are freed by other threads than made them, and every arena would keep its own peak.
     set(libc::M_ARENA_MAX, 1);
     Heap::default().set_thrift(Thrift::Usual);
+    if x!("X_MITHP", 1) == 0 {
+        unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_allow_thp, 0) };
+    }
     START.get_or_init(end);
 }
 
@@ -43,9 +46,9 @@ impl Heap {
         // Larger values get a mapping of their own, which `free` gives back.
         set(libc::M_MMAP_THRESHOLD, if thrift == Thrift::Frugal { 128 << 10 } else { 2 << 20 });
         // Room for the buffers in flight on a busy stream, so that the heap doesn't shrink and grow for each.
-        set(libc::M_TRIM_THRESHOLD, if is_lavish { 48 << 20 } else { 8 << 20 });
+        set(libc::M_TRIM_THRESHOLD, if is_lavish { (x!("X_PAD", 16) as i32 + 32) << 20 } else { 8 << 20 });
         // It grows in long steps, so that most of each is still untouched when `follow_growth` sees it.
-        set(libc::M_TOP_PAD, if is_lavish { 16 << 20 } else { 128 << 10 });
+        set(libc::M_TOP_PAD, if is_lavish { (x!("X_PAD", 16) as i32) << 20 } else { 128 << 10 });
         small::set_in_use(is_lavish);
         if is_lavish {
             self.huge_end = Some(advise(libc::MADV_HUGEPAGE));
