@@ -35,7 +35,7 @@ def prof(step,rows=8,bypid=True,top=10,skip=(),window=None):
         w=re.search(r'(asm_exc_page_fault)|_sys_(?!call)(\w+)',b); f=L[1].split(None,1)[-1]
         w=('PF' if w[1] else w[2][:8]) if w else next((n for n in('memmove','gcm','crc','blake3','Xor','sha256','mi_') if n in f),'u')
         S.append((float(m[3]),(m[2][-2:] if bypid else '')+m[1][:6],w))
-    if window: S=[s for s in S if s[0]>=S[-1][0]-window]
+    if window: end=max(s[0] for s in S if 'link-b' in s[1])+.1; S=[s for s in S if end-window<=s[0]<=end]
     for t,k,w in S: R[k][int((t-S[0][0])/step)]+=1; W[k][w]+=1; A[w]+=1
     n=int((S[-1][0]-S[0][0])/step)+1
     for k in sorted(R,key=lambda k:-R[k].total())[:rows]:
