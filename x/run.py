@@ -1,6 +1,6 @@
 import collections, json, os, re, resource, shutil, subprocess as sp, sys, time
 from pathlib import Path
-C=Path(os.environ.get('CAND','../candidate')).resolve(); D=Path(os.environ.get('XD','/dev/shm/x')); D.mkdir(exist_ok=True); B=os.environ.get('BIN',str(C/'target/release/offshoot'))
+C=Path(__file__).resolve().parent.parent; D=Path(os.environ.get('XD','/dev/shm/x')); D.mkdir(exist_ok=True); B=os.environ.get('BIN',str(C/'target/release/offshoot'))
 SH=os.environ.get('SHARED',str(C/'../shared'))
 sys.path.insert(0,str(C/'bench')); from harness import inputs
 os.chdir(D)
@@ -81,7 +81,8 @@ def e10():
         if not late(): peers('chain scatter fanout',v)
 def e11():
     peers('objects','',' '.join(PERF),2); events('ev-objects'); prof(.1,12,skip=('python','python3','rm','weed'),window=1.2)
-n=int(sys.argv[1]) if sys.argv[1:] else len(list(D.glob('done*'))); Path(f'done{n}').touch(); t=time.time()
-order=[0,1,2,3,5,6,7,8,9,4,11,10]
-if not late(): globals()[f'e{n if sys.argv[1:] else order[n]}']()
-print(f'took {time.time()-t:.0f}')
+if __name__=='__main__':
+    n=int(sys.argv[1]) if sys.argv[1:] else len(list(D.glob('done*'))); Path(f'done{n}').touch(); t=time.time()
+    order=[0,1,2,3,5,6,7,8,9,4,11,10]
+    if not late(): globals()[f'e{n if sys.argv[1:] else order[n]}']()
+    print(f'took {time.time()-t:.0f}')
