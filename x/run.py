@@ -6,12 +6,13 @@ sys.path.insert(0,str(C/'bench')); from harness import inputs
 os.chdir(D)
 sh=lambda c,t=100:sp.run(c,shell=True,text=True,capture_output=True,timeout=t,executable='bash').stdout.strip()
 if not Path('t0').exists(): Path('t0').write_text(str(time.time()))
-late=lambda:time.time()-float(Path('t0').read_text())>float(os.environ.get('LIMIT',490))
+late=lambda:time.time()-float(Path('t0').read_text())>float(os.environ.get('LIMIT',500))
 T='treatment main(source: String, out: String) {\n"{read(source) | %s | count()}\\n" | bytes() | write(out)\n}\n'
 Path('rc.flow').write_text(T%'xor(1) on engine() | xor(2) on engine() | xor(4) on engine() | xor(8) on engine()')
 Path('cc.flow').write_text(T%'exec(["cat"]) on engine()')
 P={'relay':(C/'programs/relay.flow','src'),'cat':(C/'bench/programs/through_cat.flow','src'),'tree':(C/'programs/tree.flow','tree'),'rc':('rc.flow','src2'),'cc':('cc.flow','src2'),'files':(C/'bench/programs/files_back.flow','files')}
-env=lambda v:os.environ|{'X_'+k:x for k,x in (w.split('=') for w in v.split())}
+BASE={'X_FUSE':'3' if 'avx512f' in open('/proc/cpuinfo').read() else '0','X_PAD':'48','X_MITHP':'0','X_LINGER':'1'}
+env=lambda v:os.environ|BASE|{'X_'+k:x for k,x in (w.split('=') for w in v.split())}
 def run(s,v='',pre=[]):
     shutil.rmtree('run',ignore_errors=True); os.mkdir('run'); p,src=P[s]; t=time.time()
     k=sp.Popen([*pre,B,'run',p,f'source={D/src}',f'out={D}/run/out','--state','run/state','--events','run/ev'],env=env(v),stderr=sp.DEVNULL,stdout=sp.DEVNULL)
@@ -32,7 +33,7 @@ def prof(step,rows=8,bypid=True,top=10,skip=(),window=None):
     for b in sh('perf script -i p.data -F comm,pid,time,ip,sym').split('\n\n'):
         L=b.strip().split('\n'); m=re.match(r'(.*?)\s+(\d+)\s+([\d.]+):',L[0])
         if not m or len(L)<2 or m[1] in skip: continue
-        w=re.search(r'(asm_exc_page_fault)|_sys_(?!call)(\w+)',b); f=L[1].split(None,1)[-1]
+        w=re.search(r'(asm_exc_page_fault)|(?:_sys_(?!call)|ksys_|do_(?=writev))(\w+)',b); f=L[1].split(None,1)[-1]
         w=('PF' if w[1] else w[2][:8]) if w else next((n for n in('memmove','gcm','crc','blake3','Xor','sha256','mi_') if n in f),'u')
         S.append((float(m[3]),(m[2][-2:] if bypid else '')+m[1][:6],w))
     if window: end=max(s[0] for s in S if 'link-b' in s[1])+.1; S=[s for s in S if end-window<=s[0]<=end]
@@ -47,12 +48,12 @@ def e0():
     print('sink',*(sh(f'{C}/sink {w} {D}/s') for w in ['pwrite 1','pwrite 1','map 2','map 4']),sep='|')
     print(run('relay'),run('relay'),run('relay','',PERF)); events(); prof(.25,11)
 def e1():
-    print(run('cat'),run('cat'),run('cat','',PERF)); events(); prof(.25,9); matrix('cc',['','WIN=16','FUSE=3','PIPES=1'],2)
+    print(run('cat'),run('cat'),run('cat','',PERF)); events(); prof(.25,9); matrix('cc',['','WIN=16','FUSE=0','PIPES=1','NOTHREAD=1'],2)
 def e2():
     print(run('tree'),run('tree','',PERF)); events(); prof(.25,5,False,14)
-    sh('perf script -i p.data -F comm,pid,time,ip,sym >/dev/null',1000) if 0 else prof(.25,6,True,0)
-def e3(): matrix('rc',['','FUSE=1','FUSE=2','FUSE=3','PIPES=1','WIN=16','WIN=4','LOWAT=256','SLICE=512 LOWAT=256 YIELD=99999 ACK=2048','YIELD=99999'])
-def e4(): matrix('tree',['','PAD=64 MITHP=0 ONCE=3','PAD=64 MITHP=0 ONCE=3 FUSE=3','PIPES=1','LOWAT=256 YIELD=99999 ACK=2048'],2)
+    prof(.25,6,True,0)
+def e3(): matrix('rc',['','FUSE=0','FUSE=1','PIPES=1','WIN=16','LOWAT=256','ACK=4096','YIELD=99999'])
+def e4(): matrix('tree',['','PAD=16 MITHP=1','FUSE=0','ONCE=3','PIPES=1','WIN=16'],2)
 def e5():
     def fresh(n): P['files']=(P['files'][0],f'files{n}'); inputs.small_files(D/f'files{n}',30000,4000); sh('sync')
     for n,v in enumerate(['','SYNC=0','SYNC=1']):
@@ -77,12 +78,12 @@ def e7(): traced('chain',1.8,12)
 def e8(): traced('scatter',1.8,12)
 def e9(): traced('fanout',1.3,12)
 def e10():
-    for v in ['','PAD=64 MITHP=0 ONCE=3','PAD=64 MITHP=0 ONCE=3 WIN=16 LOWAT=512']:
+    for v in ['','LINGER=0','ONCE=3 WIN=16 LOWAT=512']:
         if not late(): peers('chain scatter fanout',v)
 def e11():
     peers('objects','',' '.join(PERF),2); events('ev-objects'); prof(.1,12,skip=('python','python3','rm','weed'),window=1.2)
 if __name__=='__main__':
     n=int(sys.argv[1]) if sys.argv[1:] else len(list(D.glob('done*'))); Path(f'done{n}').touch(); t=time.time()
-    order=[0,1,2,3,5,6,7,8,9,4,11,10]
+    order=[0,1,2,3,5,6,7,8,9,10,11,4]
     if not late(): globals()[f'e{n if sys.argv[1:] else order[n]}']()
     print(f'took {time.time()-t:.0f}')

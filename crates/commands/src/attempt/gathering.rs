@@ -24,22 +24,59 @@ const CHUNKS_AHEAD: usize = 2;
 /// How long the thread waits for a reader that has fallen behind.
 const READER_PATIENCE: Duration = Duration::from_millis(20);
 
+/// An output that gives this much within [`LINGER`] is bulk, whose bytes may wait as long for more.
+const BULK_BYTES: usize = 64 << 10;
+const LINGER: Duration = Duration::from_millis(4);
+
 fn time_allowed(bytes: usize) -> Duration {
     Duration::from_micros((bytes / BYTES_A_MICROSECOND_MIN) as u64)
 }
 
-/// Tells when an output has become fast.
+/// Tells when an output has become bulk, and when fast.
 #[derive(Default)]
 pub struct Pace {
     since: Option<Instant>,
     bytes: usize,
+    /// When its latest period of [`LINGER`] began, and what has come since.
+    recent: Option<(Instant, usize)>,
 }
 
 impl Pace {
+    /// Takes what the pipe holds, and if that is bulk, what soon follows. Each piece costs several messages, some on the root.
+    pub async fn read(&mut self, pipe: &PipeReader, bytes_max: usize, stop: impl Future) -> io::Result<Vec<u8>> {
+        let (mut bytes, now) = (pipe.read(bytes_max)?, Instant::now());
+        self.recent.take_if(|(since, _)| now >= *since + LINGER);
+        let (_, recent_bytes) = self.recent.get_or_insert((now, 0));
+        *recent_bytes += bytes.len();
+        if *recent_bytes < BULK_BYTES || bytes.is_empty() || bytes.len() == bytes_max {
+            return Ok(bytes);
+        }
+        let first_bytes = bytes.len();
+        bytes.reserve_exact(bytes_max - first_bytes);
+        let fill = async {
+            while bytes.len() < bytes_max && pipe.readable().await? {
+                bytes.extend(pipe.read(bytes_max - bytes.len())?);
+                tokio::task::coop::consume_budget().await;
+            }
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            biased;
+            filled = fill => filled?,
+            _ = stop => {}
+            () = tokio::time::sleep(LINGER) => {}
+        }
+        self.recent = Some((Instant::now(), bytes.len() - first_bytes));
+        bytes.shrink_to_fit();
+        Ok(bytes)
+    }
+
     pub fn is_fast_after(&mut self, bytes: usize) -> bool {
         let since = *self.since.get_or_insert_with(Instant::now);
         self.bytes += bytes;
-        self.bytes >= TRIAL_BYTES && since.elapsed() < time_allowed(std::mem::take(self).bytes)
+        self.bytes >= TRIAL_BYTES
+            && self.since.take().is_some()
+            && since.elapsed() < time_allowed(std::mem::take(&mut self.bytes))
     }
 }
 
@@ -54,7 +91,7 @@ pub struct Gathering<'a> {
 impl<'a> Gathering<'a> {
     pub fn start(resources: &'a Resources, pipe: &Arc<PipeReader>, chunk_bytes: usize) -> Option<Self> {
         let _place =
-            resources.gatherings.try_acquire().ok().filter(|_| cfg!(unix) && chunk_bytes >= CHUNK_BYTES_MIN)?;
+            resources.gatherings.try_acquire().ok().filter(|_| std::env::var("X_NOTHREAD").is_err() && chunk_bytes >= CHUNK_BYTES_MIN)?;
         let ((sender, chunks), chunk_bytes) = (mpsc::channel(CHUNKS_AHEAD), Arc::new(AtomicUsize::new(chunk_bytes)));
         let (pipe, wanted, runtime) = (pipe.clone(), chunk_bytes.clone(), Handle::current());
         let gather = move || {

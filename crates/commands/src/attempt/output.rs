@@ -73,7 +73,7 @@ impl Output {
                     continue;
                 }
             }
-            let Carried { bytes, request } = self.carry_some(attempt, reads, &mut record).await?;
+            let Carried { bytes, request } = self.carry_some(attempt, reads, &mut record, &mut pace).await?;
             if let (Some(request), Record::Last(tail), None) = (request, &mut record, &self.transcript)
                 && pace.is_fast_after(bytes)
                 && let Some(gathering) = Gathering::start(&attempt.resources, &self.pipe, request)
@@ -85,7 +85,7 @@ impl Output {
         // Counted once, since a process that could not be killed might write for ever.
         let mut left = self.pipe.queued_bytes();
         while left > 0 && self.pipe.queued_bytes() > 0 {
-            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record).await?.bytes);
+            left = left.saturating_sub(self.carry_some(attempt, reads, &mut record, &mut pace).await?.bytes);
         }
         let rest = match record {
             Record::All(mut mask) if mask.is_open() && *attempt.exited[self.step].wait().await => mask.finish(),
@@ -137,7 +137,7 @@ impl Output {
 
     /// Call it only when the pipe holds bytes. They are taken even if nobody wants them, so that a command that is
     /// being stopped can print while it cleans up.
-    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record) -> io::Result<Carried> {
+    async fn carry_some(&self, attempt: &Attempt, reads: &mut Reads, record: &mut Record, pace: &mut Pace) -> io::Result<Carried> {
         let request = if self.is_masked(attempt) { None } else { self.next_request(attempt, reads).await };
         if self.logged {
             attempt.turn_to_log().await;
@@ -146,6 +146,7 @@ impl Output {
         let bytes_max = if self.logged { bytes_max.min(LOG_BYTES_MAX) } else { bytes_max };
         let data = match &self.transcript {
             Some(transcript) => Box::pin(transcript.take(&attempt.resources, bytes_max)).await?,
+            None if request.is_some() && !self.logged && std::env::var("X_LINGER").is_ok_and(|it| it == "1") => Box::pin(pace.read(&self.pipe, bytes_max, attempt.exited[self.step].wait())).await?.into(),
             None => self.pipe.read(bytes_max)?.into(),
         };
         let length = data.len();
