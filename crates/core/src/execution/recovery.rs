@@ -79,7 +79,7 @@ impl Execution {
             && !self.withholds_output(self.top_of(id))
             // What keeps a result for later items never says, and they may be waiting for this item's memory.
             && node.outs.iter().flat_map(|&out| self.streams.unsought(out)).any(|it| !self.result_keepers.contains(&it))
-            && !node.outs.iter().any(|&out| self.streams.is_awaited(out))
+            && !node.outs.iter().any(|&out| self.streams.is_awaited(out) || self.streams.is_wanted_whole(out))
             && !node.step().node.inputs.iter().any(is_from_search)
     }
 

@@ -53,6 +53,11 @@ impl Streams {
         self.touch(id);
     }
 
+    /// Whether a reader may get no engine, and so not say where it starts, until the stream has come.
+    pub fn is_wanted_whole(&self, id: StreamId) -> bool {
+        self.streams[id].is_wanted_whole
+    }
+
     /// Says how far the stream's producer is committed.
     pub fn set_floor(&mut self, id: StreamId, pos: Pos) {
         if self.streams[id].nondeterministic {

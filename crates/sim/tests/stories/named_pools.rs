@@ -104,3 +104,23 @@ fn engines_that_hold_output_stay_for_the_readers_that_wait_behind_a_late_item() 
         });
     }
 }
+
+#[test]
+fn a_step_that_went_back_starts_again_for_a_reader_that_has_no_slot() {
+    story(
+        r#"let workers = pool(size: 3)
+        let built = range(4) | each(n => exec(["build-{n}", "prelude=900", "differs_from=0", "works_ms=100"]) on workers, width: 3)
+        range(6) | each(n => built | skip(3000 + n) | exec(["pack-{n}"]) on workers, width: 6) | write("data")"#,
+    )
+    .with(|it| (it.settings.limits.buffer_bytes, it.settings.limits.copy_bytes_a_worked_second) = (1 << 20, 1))
+    .tell(|run| {
+        run.keep_running("build-3");
+        run.until(|run| run.starts("build-3") == 1);
+        run.wait_ms(500);
+        run.lose("build-3");
+        let lost_at = run.now();
+        run.let_exit("build-3");
+        run.until(|run| !run.outcomes().is_empty());
+        assert!((run.now() - lost_at).as_secs() < 5, "{:?}", run.now() - lost_at);
+    });
+}
