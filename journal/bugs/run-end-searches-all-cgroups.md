@@ -1,11 +1,9 @@
 # run-end-searches-all-cgroups
 
-Status: open
-Part: 3
-Summary: On a machine where hundreds of commands have cgroups, each run there takes 0.1 s or more longer to end.
+Status: fixed
 
 - **Found by** a model, with `bench peak`.
 - **How it showed.** With about 400 commands on the machine, the median run ended 150 ms after its last command. With the cgroups hidden, and less other load, that was 33 ms.
-- **Likely cause.** `Scratch::remove` calls `remove_abandoned_cgroups`, which opens and tries to lock every command's group on the machine, in each hierarchy.
-- **A fix to try.** Search only after a root or an engine has been lost, and have hosts and services search now and then.
-- **Test.** None yet.
+- **Cause.** `remove_abandoned_cgroups` opened and tried to lock every engine's group on the machine, in each hierarchy. Some of that time may have been [another bug's](stuck-cgroup-delays-every-run.md).
+- **Fix.** [It opens only those that no guard answers for](../abandoned-cgroups.md).
+- **Test.** `a_search_opens_only_the_groups_that_are_not_on_the_roll` (crates/os/src/supervise/cgroup/linux/removal.rs).

@@ -5,6 +5,7 @@ mod counters;
 mod freezer;
 mod hierarchy;
 mod removal;
+mod roll;
 mod spawn;
 mod vfork;
 mod waiting;

@@ -4,11 +4,13 @@
 //! once, the guard's locks on the groups end, and any later run or host can tell that they are abandoned.
 
 use super::hierarchy::Hierarchy;
+use super::roll::Roll;
 use super::{set, text};
 use rustix::process::{Pid, Signal, kill_process};
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ const REMOVAL_PAUSE: Duration = Duration::from_millis(5);
 /// A group right below this process's own. Dropping it kills and removes all that is in it.
 pub struct OwnGroup {
     pub path: PathBuf,
+    _roll: Option<Roll>,
     _lock: File,
 }
 
@@ -32,7 +35,10 @@ impl OwnGroup {
             // Until it is locked, it may be taken for abandoned. A shared lock needs no file that is open for writing.
             match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
                 _ if !path.exists() => {}
-                Ok(lock) => return Ok(Self { path, _lock: lock }),
+                Ok(lock) => {
+                    let roll = lock.metadata().ok().and_then(|group| Roll::open(base)?.enter(group.ino()));
+                    return Ok(Self { path, _roll: roll, _lock: lock });
+                }
                 Err(error) => return fs::remove_dir(&path).and(Err(error)),
             }
         }
@@ -47,12 +53,13 @@ impl Drop for OwnGroup {
 
 /// Kills what is in the groups that a dead guard named by these tags, and removes them. It blocks.
 pub fn remove_cgroups_of(tags: &RangeInclusive<u64>) {
-    tagged_groups().filter(|(tag, _)| tags.contains(tag)).for_each(|(_, group)| destroy(&group));
+    let groups = bases().flat_map(|base| tagged_groups(&base));
+    groups.filter(|(tag, _)| tags.contains(tag)).for_each(|(_, group)| destroy(&group.path()));
 }
 
 /// The same, for all of this user's whose guard is dead.
 pub fn remove_abandoned_cgroups() {
-    for (_, group) in tagged_groups() {
+    for group in bases().flat_map(|base| absent_from_roll(&base)) {
         if let Ok(lock) = File::open(&group)
             && lock.metadata().is_ok_and(|it| crate::is_own_file(&it))
             && lock.try_lock().is_ok()
@@ -64,16 +71,33 @@ pub fn remove_abandoned_cgroups() {
     }
 }
 
-fn tagged_groups() -> impl Iterator<Item = (u64, PathBuf)> {
-    Hierarchy::all().into_iter().flatten().flat_map(|it| children(&it.base)).filter_map(|group| {
-        let digits = group.file_name()?.to_str()?.strip_prefix(PREFIX)?.get(..TAG_DIGITS)?;
+fn absent_from_roll(base: &Path) -> Vec<PathBuf> {
+    let groups = tagged_groups(base);
+    let roll = if groups.is_empty() { None } else { Roll::open(base) };
+    let is_absent = |group: &DirEntry| roll.as_ref().is_none_or(|roll| !roll.has(group.ino()));
+    groups.into_iter().map(|(_, group)| group).filter(is_absent).map(|group| group.path()).collect()
+}
+
+fn bases() -> impl Iterator<Item = PathBuf> {
+    Hierarchy::all().into_iter().flatten().map(|it| it.base)
+}
+
+fn tagged_groups(base: &Path) -> Vec<(u64, DirEntry)> {
+    let tagged = |group: DirEntry| {
+        let name = group.file_name();
+        let digits = name.to_str()?.strip_prefix(PREFIX)?.get(..TAG_DIGITS)?;
         Some((u64::from_str_radix(digits, 16).ok()?, group))
-    })
+    };
+    folders(base).filter_map(tagged).collect()
+}
+
+fn folders(group: &Path) -> impl Iterator<Item = DirEntry> {
+    let entries = fs::read_dir(group).into_iter().flatten().flatten();
+    entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()))
 }
 
 pub fn children(group: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(group).into_iter().flatten().flatten();
-    entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())).map(|entry| entry.path()).collect()
+    folders(group).map(|entry| entry.path()).collect()
 }
 
 fn destroy(group: &Path) {
@@ -103,4 +127,20 @@ pub fn kill_members(group: &Path) -> bool {
     // In version 1 a frozen process takes no signal, not even this one.
     _ = had_any.then(|| set(group, "freezer.state", "THAWED"));
     had_any
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_opens_only_the_groups_that_are_not_on_the_roll() {
+        let base = tempfile::tempdir().unwrap();
+        let base = base.path();
+        let _held = [OwnGroup::create(base, 1, "").unwrap(), OwnGroup::create(base, 2, "").unwrap()];
+        let left = base.join(format!("{PREFIX}{:016x}-witness", 1));
+        fs::create_dir(&left).unwrap();
+        fs::create_dir(base.join("other")).unwrap();
+        assert_eq!(absent_from_roll(base), [left]);
+    }
 }
