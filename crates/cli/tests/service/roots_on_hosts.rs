@@ -225,3 +225,27 @@ fn a_roots_own_commands_see_what_its_host_passes_on() {
         assert_eq!(fleet.replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0).0, "east\n");
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_goes_on_a_spot_host_only_if_no_steady_one_takes_it() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let replica = &fleet.replica;
+        let keyless =
+            Process(fleet.host_command("keyless", "1000").env("AWS_SECRET_ACCESS_KEY", "wrong").spawn().unwrap());
+        let first = fleet.submit("first", "100s");
+        fleet.await_log("\"keyless\" can't start the root");
+        let _spot = Process(fleet.host_command("spot", "1000").arg("--tags=spot").spawn().unwrap());
+        expect_success(replica, &first, (replica, "first"), 1);
+        drop(keyless);
+
+        let _steady = Process(fleet.host_command("steady", "2").arg("--tags=joined").spawn().unwrap());
+        replica.write("p.flow", r#"treatment main() { sh("true") on engine(tags: ["joined"]) }"#);
+        replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0);
+        let second = fleet.submit("second", "100s");
+        replica.await_starts("second", 1);
+        assert!(fleet.stays("steady").iter().any(|stay| stay.join("runs").join(&second).exists()));
+        expect_success(replica, &second, (replica, "second"), 1);
+    });
+}

@@ -41,6 +41,9 @@ pub(crate) struct RootRequest {
     /// The release that is to run it.
     pub version: String,
     pub is_isolated: bool,
+    /// Not after a start has failed, or one broken steady host would get every try.
+    #[serde(default)]
+    pub prefers_steady: bool,
     pub ticket: RootTicket,
 }
 
@@ -84,21 +87,23 @@ impl RootClient {
     }
 
     /// Waits for a place, and gives its host's name. Until the tether is used, nothing starts there.
-    pub async fn find_host(&self, version: &str, is_isolated: bool) -> (String, Tether) {
+    pub async fn find_host(&self, version: &str, is_isolated: bool, mut prefers_steady: bool) -> (String, Tether) {
         loop {
-            let (host, invitation) = self.find_place(version, is_isolated).await;
+            let (host, invitation) = self.find_place(version, is_isolated, prefers_steady).await;
             match within(ANSWER_TIME_MAX, invitation.accept()).await {
                 Ok(tether) => return (host, tether),
                 Err(error) => log!("host {host:?} was to start a root, but hasn't reached {}: {error}", self.address),
             }
+            prefers_steady = false;
         }
     }
 
-    async fn find_place(&self, version: &str, is_isolated: bool) -> (String, Invitation) {
+    async fn find_place(&self, version: &str, is_isolated: bool, prefers_steady: bool) -> (String, Invitation) {
         let line = self.lines.lock().await.entry((version.into(), is_isolated)).or_default().clone();
         let (Line { connection, obstacle }, mut failures) = (&mut *line.lock().await, 0);
         loop {
-            let reason = match within(ANSWER_TIME_MAX, self.ask(connection, version, is_isolated)).await {
+            let reason = match within(ANSWER_TIME_MAX, self.ask(connection, version, is_isolated, prefers_steady)).await
+            {
                 Ok((RootReply::Placed { host }, invitation)) => return (host, invitation),
                 Ok((RootReply::Full { reason }, _)) => {
                     tokio::time::sleep(FULL_PAUSE).await;
@@ -125,6 +130,7 @@ impl RootClient {
         connection: &mut Option<(Reader, Writer)>,
         version: &str,
         is_isolated: bool,
+        prefers_steady: bool,
     ) -> io::Result<(RootReply, Invitation)> {
         let (mut reader, mut writer) = match connection.take() {
             Some(connection) => connection,
@@ -136,7 +142,8 @@ impl RootClient {
             }
         };
         let invitation = Invitation::open(self.address)?;
-        writer.send(&[RootRequest { version: version.into(), is_isolated, ticket: invitation.ticket.clone() }]).await?;
+        let ticket = invitation.ticket.clone();
+        writer.send(&[RootRequest { version: version.into(), is_isolated, prefers_steady, ticket }]).await?;
         let reply = reader.receive().await?;
         *connection = Some((reader, writer));
         Ok((reply, invitation))

@@ -156,12 +156,15 @@ impl Hosts {
         table.hosts.values().map(describe).collect()
     }
 
-    pub fn place_root(&self, RootRequest { version, is_isolated, ticket }: RootRequest) -> RootReply {
+    pub fn place_root(&self, RootRequest { version, is_isolated, prefers_steady, ticket }: RootRequest) -> RootReply {
         let table = &mut *self.0.lock().unwrap();
         let suits = |host: &Host| {
             !host.leaving && host.releases.contains(&version) && host.roots.suit(is_isolated, &version, &host.version)
         };
         let mut suited = Vec::from_iter(table.hosts.iter_mut().filter(|(_, host)| suits(host)));
+        if prefers_steady && suited.iter().any(|(_, host)| !host.machine.offer.is_spot() && host.roots.open() > 0) {
+            suited.retain(|(_, host)| !host.machine.offer.is_spot());
+        }
         let Some(index) = choose(&Vec::from_iter(suited.iter().map(|(_, host)| host.roots.open()))) else {
             let isolation = if is_isolated { "with" } else { "without" };
             let reason = match suited.len() {

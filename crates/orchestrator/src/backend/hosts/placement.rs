@@ -12,6 +12,10 @@ use std::time::Duration;
 
 /// Engines with this tag get a device on a host that hands them out, unless they say how many they want.
 const GPU_TAG: &str = "gpu";
+/// A host with this tag may go at any time. The others are *steady*.
+const SPOT_TAG: &str = "spot";
+/// The load of a host that has an engine for each core.
+const FULL_LOAD: u128 = 1_000_000;
 /// How long a host that was cleared for a large engine is the last choice for that run's others.
 const KEPT_TIME: Duration = Duration::from_secs(600);
 /// How long a host on which a run has lost an engine comes after the others, for that run.
@@ -44,6 +48,10 @@ fn less(one: Amounts, other: Amounts) -> Amounts {
 }
 
 impl Offer {
+    pub fn is_spot(&self) -> bool {
+        self.tags.iter().any(|tag| tag == SPOT_TAG)
+    }
+
     /// How many of its GPUs such an engine gets.
     pub fn gpus_for(&self, needs: &Needs) -> u64 {
         needs.gpus.unwrap_or(u64::from(self.amounts[GPUS] > 0 && needs.tags.iter().any(|tag| tag == GPU_TAG)))
@@ -186,13 +194,14 @@ impl Machine {
     }
 
     /// The least goes first. GPU hosts are kept for GPU work, and engines are spread by the hosts' cores.
+    /// One that may go on a steady host does, while that has a core for it.
     fn cost(&self, now: Duration, session: Session, needs: &Needs) -> impl Ord + use<> {
         let kept = self.kept_for.get(&session).is_some_and(|(kind, until)| kind != needs && now < *until);
         let wasteful = self.offer.amounts[GPUS] > 0 && self.offer.gpus_for(needs) == 0;
         let [engines, cpus, ..] = self.used;
-        let load = (u128::from(engines.max(cpus)) + 1) * 1_000_000 / u128::from(self.offer.amounts[CPUS].max(1));
+        let load = (u128::from(engines.max(cpus)) + 1) * FULL_LOAD / u128::from(self.offer.amounts[CPUS].max(1));
         let lost_at = self.lost_at.get(&session).copied().filter(|&at| now < at + SHUNNED_TIME);
-        (self.health.trust(now), kept, wasteful, lost_at, load)
+        (self.health.trust(now), kept, wasteful, lost_at, self.offer.is_spot() || load > FULL_LOAD, load)
     }
 }
 
@@ -380,6 +389,15 @@ mod tests {
             machines[1].note_program(7);
             let choice = Fleet { program: Some(7), ..fleet(&machines) }.place(Session(0), &Needs::default(), &[]);
             assert!(matches!(choice, Choice::Host(id) if id == chosen));
+        }
+    }
+
+    #[test]
+    fn an_engine_goes_on_a_spot_host_only_if_it_asks_to_or_no_steady_one_has_a_core() {
+        let (any, spot) = (Needs::default(), Needs { tags: vec!["spot".into()], ..Needs::default() });
+        for (running, needs, chosen) in [(0, &any, 1), (1, &any, 1), (2, &any, 0), (0, &spot, 0)] {
+            let machines = [machine(&["spot"], 64, 0, &[]), machine(&[], 2, 0, &vec![any.clone(); running])];
+            assert_eq!(outcome(&machines, needs, &[]), format!("host {chosen}"), "{needs} beside {running}");
         }
     }
 

@@ -31,6 +31,7 @@ struct Supervisor {
     adoption: Option<Adoption>,
     /// Set once its roots run on hosts, and this machine's folder says nothing of them.
     traces_on_host: Option<Traces>,
+    was_refused_by_host: bool,
     /// Raised once the row is no longer in this term, which ends the supervisor where it stands. Any root carries on,
     /// for the next term to deal with.
     dismissal: Arc<Notify>,
@@ -70,6 +71,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         row,
         adoption,
         traces_on_host: None,
+        was_refused_by_host: false,
         dismissal: dismissal.clone(),
         roots: Default::default(),
         room_wait: RoomWait::default(),

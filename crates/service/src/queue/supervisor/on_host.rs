@@ -16,7 +16,7 @@ impl Supervisor {
     pub(super) async fn run_on_host(&mut self, client: &RootClient, mode: StartMode) -> Result<RootEnd> {
         let (queue, release) = (self.queue.clone(), self.row.release.clone());
         self.traces_on_host = Some(Traces::default());
-        let find = client.find_host(&release, queue.options.teams.isolation.isolate);
+        let find = client.find_host(&release, queue.options.teams.isolation.isolate, !self.was_refused_by_host);
         let found = if let StartMode::WindUp(_) = mode { Some(find.await) } else { self.unless_cancelled(find).await };
         let Some((host, mut tether)) = found else { return Ok(RootEnd::NeverStarted) };
         // It is read only now, since thousands of runs may wait for places.
@@ -38,6 +38,7 @@ impl Supervisor {
             Ok((how, traces)) => {
                 if let Err(Error::Unavailable(why)) = &how {
                     log!("host {host:?} can't start the root of run {id}: {why}");
+                    self.was_refused_by_host = true;
                 }
                 self.roots.note_end(traces.is_guard_gone);
                 self.traces_on_host = Some(traces);
