@@ -259,7 +259,7 @@ fn append_backed_up(
     comments: &Comments,
     lists_top: bool,
 ) -> io::Result<()> {
-    let parts = outputs.bodies.map(|bytes| bytes.map_err(io::Error::other));
+    let parts = outputs.bodies.read(0..u64::MAX).map(|bytes| bytes.map_err(io::Error::other));
     let (mut bodies, mut first_names) =
         (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
     for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {

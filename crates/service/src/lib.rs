@@ -14,6 +14,7 @@ mod contents;
 mod download;
 mod engines;
 mod error;
+mod files;
 mod folder;
 mod given;
 mod http;

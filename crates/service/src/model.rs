@@ -71,6 +71,9 @@ pub struct Submission {
     /// No request can give it.
     #[serde(skip)]
     pub trigger: Option<Trigger>,
+    /// Nor this.
+    #[serde(skip)]
+    pub rerun_of: Option<String>,
 }
 
 /// What a submitter's machine adds to a submission.
@@ -262,6 +265,10 @@ impl RunStatus {
         !matches!(self, Self::Queued | Self::Running | Self::Waiting)
     }
 
+    pub fn is_success(self) -> bool {
+        self == Self::Ended(Status::Succeeded)
+    }
+
     pub fn name(self) -> String {
         serde_json::json!(self).as_str().unwrap_or_default().into()
     }
@@ -293,6 +300,10 @@ pub struct Run {
     /// What has started a pipeline's run: `pipeline`, `kind`, `repository`, `ref`, `commit`, `base`, `number`, `is_fork` and `is_protected`.
     #[schema(value_type = Option<Object>)]
     pub trigger: Option<Trigger>,
+    /// The run whose program it was asked to run again. That may have expired.
+    pub rerun_of: Option<String>,
+    /// The name of the token that first asked to cancel it, since it last began.
+    pub cancelled_by: Option<String>,
     /// A later run of its group that has started, or has cancelled it. It can't be resumed then.
     pub superseded_by: Option<String>,
     pub status: RunStatus,
@@ -357,6 +368,24 @@ pub struct RunProgram {
     pub defaults: Option<Vec<String>>,
     /// The places of the secrets that were sent with it, such as `env:API_TOKEN`.
     pub secrets: Vec<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct FileList {
+    pub files: Vec<ListedFile>,
+    /// How many finished outputs aren't in the run's own folder.
+    pub elsewhere: usize,
+    /// How many things in its outputs come only with `/outputs`: links, and files whose names aren't UTF-8.
+    pub only_in_archive: usize,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ListedFile {
+    /// An output's is that in the run's own folder. A report's is `commands.reports/COMMAND/ATTEMPT/NAME`.
+    pub path: String,
+    /// `output` or `report`.
+    pub kind: &'static str,
+    pub bytes: u64,
 }
 
 /// Something that one attempt at a command printed.

@@ -46,7 +46,7 @@ pub use error::Error;
 pub use folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use leftovers::{discard_staging, is_unborn, remove_pieces};
 pub use own_folder::shared_paths::{keep_to_shared_paths, objection_to};
-pub use own_folder::{BackedUpOutputs, Content, Item, move_own_folder};
+pub use own_folder::{BackedUpBodies, BackedUpOutputs, Content, Item, move_own_folder};
 pub use remote::reach::object as object_in_reach;
 pub use remote::series;
 pub use remote::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};

@@ -260,9 +260,10 @@ fn a_team_has_only_its_own_runs_and_cache() {
     let listed: serde_json::Value = serde_json::from_str(&teams.ask("blue", "GET", "runs").1).unwrap();
     let [run] = &listed["runs"].as_array().unwrap()[..] else { panic!("{listed}") };
     let path = |end| format!("runs/{}{end}", run["id"].as_str().unwrap());
-    for end in ["", "/status", "/program", "/graph", "/events", "/stdout", "/stderr", "/logs", "/outputs"] {
+    for end in ["", "/status", "/program", "/graph", "/events", "/stdout", "/stderr", "/logs", "/outputs", "/files"] {
         assert_eq!(["blue", "red"].map(|team| teams.ask(team, "GET", &path(end)).0), [200, 404], "{end}");
     }
+    assert_eq!(["blue", "red"].map(|team| teams.ask(team, "GET", &path("/files/count")).0), [200, 404]);
     assert_eq!(["/cancel", "/resume"].map(|end| teams.ask("red", "POST", &path(end)).0), [404, 404]);
     let take_over = format!("submit --resume s3://bucket/state --service {} --token-file red", teams.url);
     assert!(teams.site.offshoot(&take_over).ends_with(2).contains("takes over no run"));

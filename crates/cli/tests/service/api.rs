@@ -28,7 +28,8 @@ fn every_documented_operation_exists_and_needs_a_token_that_allows_it() {
             let request = || service.anonymous(method.clone(), &path.replace("{id}", &id));
             answer(request(), 401);
             answer(request().bearer_auth(&READER[1..]), 401);
-            let expected = if method == Method::GET { 200 } else { 403 };
+            let found = if path.ends_with("/files/{path}") { 404 } else { 200 };
+            let expected = if method == Method::GET { found } else { 403 };
             assert_eq!(request().bearer_auth(READER).send().unwrap().status(), expected, "{method} {path}");
             let expected = if path == "/metrics" { 200 } else { 403 };
             assert_eq!(request().bearer_auth(SCRAPER).send().unwrap().status(), expected, "{method} {path}");

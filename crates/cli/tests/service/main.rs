@@ -11,6 +11,7 @@ mod downloads;
 mod endings;
 mod endless;
 mod faults;
+mod files;
 mod forgotten;
 mod groups;
 mod hindsight;

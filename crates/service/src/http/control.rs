@@ -80,7 +80,8 @@ pub async fn rerun(
         app.runs.queue()?,
         Owner { token_hash: holder.hash.to_string(), name: holder.name.clone(), team: holder.team.clone() },
     );
-    let mut submission = queue.rerun(id, rerun, &mut owner).await?;
+    let mut submission = queue.rerun(id.clone(), rerun, &mut owner).await?;
+    submission.rerun_of = Some(id);
     submission.service_url = service_url(&queue.options, &headers);
     accept(&app, Holder { team: owner.team, ..holder }, &headers, Request::Submit(submission)).await
 }
@@ -123,8 +124,12 @@ async fn accept(app: &App, Holder { name, team, hash, .. }: Holder, headers: &He
 /// A running one is `cancelling` until its commands have stopped. One that has ended is left as it is.
 #[utoipa::path(post, path = "/v1/runs/{id}/cancel", params(("id" = String, Path)),
     responses((status = 200, description = "The run", body = Run)))]
-pub async fn cancel(State(app): Shared, Path(id): Path<String>) -> Result<Json<Run>> {
-    app.runs.queue()?.cancel(&id).await.map(Json)
+pub async fn cancel(
+    State(app): Shared,
+    Extension(holder): Extension<Holder>,
+    Path(id): Path<String>,
+) -> Result<Json<Run>> {
+    app.runs.queue()?.cancel(&id, holder.name).await.map(Json)
 }
 
 /// Resume a run that failed or was cancelled

@@ -3,6 +3,7 @@
 mod approvals;
 mod cache;
 mod control;
+mod files;
 mod follow;
 mod growth;
 mod hooks;
@@ -27,7 +28,7 @@ use crate::runs::Runs;
 use crate::teams::Teams;
 use crate::tokens::{Holder, Right, Tokens};
 use axum::extract::{DefaultBodyLimit, RawPathParams, Request, State};
-use axum::http::{HeaderName, Method, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -113,6 +114,8 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/logs", get(logs::logs))
         .route("/v1/runs/{id}/inputs", get(inputs::inputs))
         .route("/v1/runs/{id}/outputs", get(transfer::outputs))
+        .route("/v1/runs/{id}/files", get(files::list))
+        .route("/v1/runs/{id}/files/{*path}", get(files::file))
         .route("/v1/runs/{id}/fetched", post(transfer::fetched))
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/uploads/missing", post(transfer::missing))
@@ -199,8 +202,8 @@ async fn finish(State(app): Shared, mut response: Response) -> Response {
     if let Runs::Queue(queue) = &app.runs {
         queue.metrics.responses.get_or_create(&[("code", status.as_str().into())]).inc();
     }
+    response.headers_mut().entry(header::CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static(CONTENT_POLICY));
     let headers = [
-        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::REFERRER_POLICY, "no-referrer"),
         (header::CACHE_CONTROL, "no-store"),

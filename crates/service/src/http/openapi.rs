@@ -1,6 +1,6 @@
 //! The API's description, made from its handlers and types.
 
-use super::{approvals, cache, control, follow, inputs, inspect, logs, transfer};
+use super::{approvals, cache, control, files, follow, inputs, inspect, logs, transfer};
 use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -17,7 +17,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,
         follow::events, follow::stdout, follow::stderr, logs::logs, transfer::upload, transfer::missing, transfer::outputs,
-        inputs::inputs,
+        inputs::inputs, files::list, files::file,
         transfer::fetched,
     )
 )]

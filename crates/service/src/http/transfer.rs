@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::client::{ELSEWHERE_HEADER, RECEIPT_HEADER};
-use crate::model::{Fetched, PartIds, Problem, Run, RunStatus, UploadedPart};
+use crate::model::{Fetched, PartIds, Problem, Run, UploadedPart};
 use crate::outputs::{Outputs, receipt};
 use crate::tokens::Holder;
 use crate::{Error, Result, blocking};
@@ -10,7 +10,6 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use offshoot_core::Status;
 
 /// Send a part of an upload
 ///
@@ -68,7 +67,7 @@ pub async fn outputs(
         Ok(queue) => queue.has_run(&id).await?,
         Err(_) => true,
     };
-    let (state, has_succeeded) = (run.state.clone(), run.status == RunStatus::Ended(Status::Succeeded));
+    let (state, has_succeeded) = (run.state.clone(), run.status.is_success());
     let (receipt, mut outputs) = blocking(move || Ok((receipt(&run)?, Outputs::find(&run, has_run, &folder)?))).await?;
     let elsewhere = match &mut outputs {
         Outputs::Packed(packed) => packed.elsewhere,

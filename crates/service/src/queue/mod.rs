@@ -507,12 +507,13 @@ impl Queue {
             group,
             noted_number: 0,
             labels,
+            rerun_of: if let Request::Submit(submission) = request { submission.rerun_of.clone() } else { None },
             audiences: self.audiences_of(trigger.as_ref(), &team),
             trigger,
         })
     }
 
-    pub async fn cancel(self: &Arc<Self>, id: &str) -> Result<Run> {
+    pub async fn cancel(self: &Arc<Self>, id: &str, asker: String) -> Result<Run> {
         let row = self.row(id).await?;
         // Without replicas, an earlier request may have ended the run, and failed to note that.
         let is_noted = if row.run.status.is_over() { self.is_shared() } else { self.try_to_note_cancel(&row).await? };
@@ -525,6 +526,7 @@ impl Queue {
             if is_resumed {
                 rows::reopen(db, &row)?;
             }
+            rows::note_canceller(db, id, &asker)?;
             let (row, cancel) = rows::cancel(db, &queue.replica, id, may_have_begun)?;
             if cancel == Cancel::Ended {
                 queue.note_ending(db, &row)?;

@@ -117,6 +117,7 @@ pub struct NewRun {
     /// The latest number that its group's note has.
     pub noted_number: u64,
     pub labels: Labels,
+    pub rerun_of: Option<String>,
     pub trigger: Option<offshoot_pipelines::Trigger>,
     /// Those that watch it.
     pub audiences: Vec<Audience>,
@@ -156,6 +157,8 @@ fn read(record: &Record) -> Result<Row> {
         team: record.get("team")?,
         priority: record.get("priority")?,
         group: record.get("group_name")?,
+        rerun_of: record.get("rerun_of")?,
+        cancelled_by: record.get("cancelled_by")?,
         labels: from_json(&record.get::<String>("labels")?)?,
         trigger: record.get::<Option<String>>("triggered_by")?.as_deref().map(from_json).transpose()?,
         superseded_by: record.get("superseded_by")?,
@@ -300,16 +303,30 @@ pub fn insert(db: &dyn Db, new: NewRun, queued_max: u32) -> Result<(Row, bool)> 
     }
     let sql =
         "INSERT INTO runs (id, idempotency_key, digest, name, state_url, submitted_at, queued_at, owner, team, edition,
-        priority, group_name, release, group_number, labels, triggered_by)
-        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15) RETURNING *";
+        priority, group_name, release, group_number, labels, triggered_by, rerun_of)
+        VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15, ?16) RETURNING *";
     let (key, now, edition) = (key.map(|Key(key)| key), db.now()?, Release::CURRENT);
     let number = group.as_ref().map(|it| groups::next_number(db, &owner.team, it, noted_number, now)).transpose()?;
     let row = one(
         db,
         sql,
         values![
-            id, key, digest, name, state_url, now, owner.name, owner.team, edition, priority, group, VERSION, number,
-            labels, trigger
+            id,
+            key,
+            digest,
+            name,
+            state_url,
+            now,
+            owner.name,
+            owner.team,
+            edition,
+            priority,
+            group,
+            VERSION,
+            number,
+            labels,
+            trigger,
+            new.rerun_of
         ],
     )?;
     labels::index(db, &row)?;
@@ -471,6 +488,11 @@ pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Res
     })
 }
 
+pub fn note_canceller(db: &dyn Db, id: &str, name: &str) -> Result {
+    let sql = "UPDATE runs SET cancelled_by = ?1 WHERE id = ?2 AND finished_at IS NULL AND NOT cancelling";
+    db.execute(sql, values![name, id])
+}
+
 /// Begins a term that needs no place.
 fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<Row> {
     let id = &row.run.id;
@@ -531,6 +553,6 @@ fn queue_again(db: &dyn Db, id: &str, again: &[String]) -> Result<Row> {
     watches::reopen(db, id)?;
     let sql =
         "UPDATE runs SET status = 'queued', queued_at = ?1, message = NULL, started_at = NULL, finished_at = NULL,
-        deaths = 0, again = ?2, outputs = 'unknown' WHERE id = ?3 RETURNING *";
+        deaths = 0, cancelled_by = NULL, again = ?2, outputs = 'unknown' WHERE id = ?3 RETURNING *";
     one(db, sql, values![db.now()?, json!(again).to_string(), id])
 }

@@ -19,6 +19,16 @@ export function heldBack(engines) {
   return new Set(parts.map(({ name }) => name));
 }
 
+/** Why hand-offs have no engine, other than for their inputs. @param {Status["engines"]} engines */
+export function reasonsForWaits(engines) {
+  const held = heldBack(engines);
+  const parts = engines.flatMap((engine) => engine.parts);
+  const unplaced = parts.filter((it) => it.waits_for === "engine" && it.runs_on === undefined && !held.has(it.name));
+  return [...Map.groupBy(unplaced, ({ reason }) => reason)].flatMap(([reason, [{ name }, ...others]]) =>
+    reason ? [`${name}${others.length ? ` and ${others.length} more wait` : " waits"} for an engine: ${reason}`] : [],
+  );
+}
+
 export class Activity {
   /** By engine and name. @type {Map<string, Part>} */
   #last = new Map();

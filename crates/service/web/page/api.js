@@ -6,6 +6,7 @@
  *   id: string, name: string, owner: string, status: string, message: string | null, cancelling: boolean, deaths: number,
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
  *   priority: number, group: string | null, superseded_by: string | null, waits_for: string | null,
+ *   rerun_of: string | null, cancelled_by: string | null, labels: Record<string, string>,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
  * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,
@@ -14,6 +15,8 @@
  *   printed?: boolean }} Output
  * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null,
  *   engine_seconds: number, bytes_redone: number }} Status
+ * @typedef {{ path: string, kind: string, bytes: number }} ListedFile
+ * @typedef {{ files: ListedFile[], elsewhere: number, only_in_archive: number }} FileList
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
  * @typedef {{ from: number, to: number, kind: string, label: string }} GraphEdge
  * @typedef {{ parts: GraphPart[], edges: GraphEdge[] }} Graph
@@ -46,6 +49,9 @@
 const TOKEN_KEY = "offshoot-token";
 const REFRESH_MS = 1000;
 const NEWLINE = 10;
+const TRIES_MAX = 3;
+/** With these, a proxy says that it has had no answer itself. */
+const GATEWAY_STATUSES = [502, 504];
 
 export class Refusal extends Error {
   /** @param {number} status @param {string} message */
@@ -54,6 +60,9 @@ export class Refusal extends Error {
     this.status = status;
   }
 }
+
+/** An order's answer was lost, so it may have been carried out. */
+export class Unanswered extends Error {}
 
 /** @param {string} token */
 export function keepToken(token) {
@@ -75,16 +84,43 @@ export async function request(path, signal, method = "GET", body, moreHeaders = 
     authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
     "content-type": "application/json",
   };
-  const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
+  const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) }).catch((error) => {
+    throw method === "POST" ? new Unanswered() : error;
+  });
   if (response.ok) return response;
+  if (method === "POST" && GATEWAY_STATUSES.includes(response.status)) throw new Unanswered();
   // A proxy's answer may not be JSON.
   const problem = await response.json().catch(() => ({}));
   throw new Refusal(response.status, problem.error ?? `the answer had status ${response.status}`);
 }
 
 /** @template T @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<T>} */
-export async function call(path, signal, method = "GET", body) {
-  return (await request(path, signal, method, body)).json();
+export async function call(path, signal, method = "GET", body, moreHeaders = {}) {
+  return (await request(path, signal, method, body, moreHeaders)).json().catch((error) => {
+    throw method === "POST" ? new Unanswered() : error;
+  });
+}
+
+/**
+ * Gives an order that may be repeated, and does repeat it if its answer is lost.
+ * @template T @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<T>}
+ */
+export async function insist(path, signal, body, moreHeaders = {}) {
+  for (let tries = 1; ; tries += 1) {
+    try {
+      return await call(path, signal, "POST", body, moreHeaders);
+    } catch (error) {
+      if (!(error instanceof Unanswered) || tries === TRIES_MAX || signal.aborted) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+  }
+}
+
+/** @param {string} what @param {unknown} error */
+export function describeFailure(what, error) {
+  return error instanceof Unanswered
+    ? `${what} got no reply, so it may have been carried out.`
+    : `${what} failed: ${/** @type {Error} */ (error).message}.`;
 }
 
 /**

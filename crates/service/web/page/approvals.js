@@ -1,7 +1,7 @@
 // A run's approvals, and the buttons that answer them.
 
 /** @import { Approval } from "./api.js" */
-import { call } from "./api.js";
+import { call, describeFailure, insist } from "./api.js";
 import { ask, badge, button, card, html, show, table } from "./dom.js";
 import { moment } from "./format.js";
 
@@ -17,15 +17,15 @@ export class ApprovalsView {
     this.element.hidden = true;
   }
 
-  /** @param {string | false} answerer This token's name, if it may answer for this run now. */
-  async refresh(answerer) {
+  /** @param {string | false} answerer This token's name, if it may answer for this run now. @param {boolean} isOver */
+  async refresh(answerer, isOver) {
     /** @type {Approval[]} */
     const approvals = await call(this.path, this.signal);
     const mayAnswer = (/** @type {Approval} */ { by, answer }) =>
       answerer !== false && !answer && (by.length === 0 || by.includes(answerer));
     const rows = approvals.map((approval) => [
       approval.name,
-      stateOf(approval),
+      approval.answer || !isOver ? stateOf(approval) : badge("the run ended first", ""),
       html("div", { class: "bar" }, ...(mayAnswer(approval) ? this.#buttons(approval.name) : [])),
     ]);
     this.element.hidden = approvals.length === 0;
@@ -33,6 +33,17 @@ export class ApprovalsView {
       this.#rows,
       table(["Name", "Answer", ""], rows, (index) => approvals[index].name),
     );
+  }
+
+  /** Says whether to resume. The program may have caught a rejection, so the user decides. */
+  async confirmResume() {
+    /** @type {Approval[]} */
+    const approvals = await call(this.path, this.signal);
+    const rejected = approvals.filter(({ answer }) => answer?.verdict === "rejected").map(({ name }) => name);
+    if (rejected.length === 0) return true;
+    const words = " was rejected for good, so a resumed run gets that answer again. A new run asks afresh.";
+    const body = html("p", {}, html("code", {}, rejected.join(", ")), words);
+    return (await ask("Resume after a rejection?", [body], ["Don't resume", "Resume all the same"])) === 1;
   }
 
   /** @param {string} name */
@@ -52,11 +63,11 @@ export class ApprovalsView {
     try {
       const [approve, comment] = [verb === "Approve", input.value.trim()];
       /** @type {Approval} */
-      const { answer } = await call(this.path, this.signal, "POST", { name, approve, comment });
+      const { answer } = await insist(this.path, this.signal, { name, approve, comment });
       if (comment && answer?.comment !== comment)
         show(this.#trouble, `${name} had already been answered, so your comment wasn't recorded: ${comment}`);
     } catch (error) {
-      show(this.#trouble, `The answer to ${name} failed: ${/** @type {Error} */ (error).message}.`);
+      show(this.#trouble, describeFailure(`The answer to ${name}`, error));
     }
   }
 }

@@ -1,5 +1,7 @@
 // Makes elements. A string only ever becomes a text node or an attribute's value.
 
+import { describeFailure } from "./api.js";
+
 /** @typedef {Record<string, string | number>} Attributes */
 
 const SAVE_MS_MAX = 60_000;
@@ -68,7 +70,7 @@ function update(old, node) {
 export function action(label, act, trouble) {
   return button(label, () => {
     show(trouble);
-    act().catch((error) => show(trouble, `${label} failed: ${error.message}. Press it to try again.`));
+    act().catch((error) => show(trouble, `${describeFailure(label, error)} Press it to try again.`));
   });
 }
 

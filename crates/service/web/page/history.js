@@ -32,7 +32,7 @@ import { withoutItems } from "./format.js";
  * @typedef {Work & {
  *   number: number, inRun: number, inLog: number | null, engine: number, steps: string[], once?: boolean,
  *   exitCode?: number | null, seconds?: number, reason?: string, cpuSeconds?: number, peakBytes?: number,
- *   failedStep?: string, tests?: Tests, lastLine?: string, thawed?: boolean, firstStarted: number,
+ *   failedStep?: string, tests?: Tests, lastLines?: string[], thawed?: boolean, firstStarted: number,
  * }} Attempt At a command. `number` counts under its root, and `inRun` over all roots. One that is `thawed`
  *   carries on an earlier root's, which began at `firstStarted`.
  */

@@ -1,20 +1,34 @@
 // The list of runs.
 
-/** @import { Run, RunPage } from "./api.js" */
+/** @import { About, Program, Run, RunPage } from "./api.js" */
 import { amend, here, linkTo, queryOf } from "./address.js";
 import { call, keepRefreshing, report } from "./api.js";
-import { badge, empty, html, searchBox, show, table } from "./dom.js";
+import { badge, button, empty, html, searchBox, show, table } from "./dom.js";
 import { STATUS_TONES, messageOf, moment, statusOf, timeTaken } from "./format.js";
 
 const MESSAGE_LETTERS_MAX = 160;
 
-/** @param {HTMLElement} main @param {AbortSignal} signal */
-export async function showList(main, signal) {
+/** @param {HTMLElement} main @param {About} about @param {AbortSignal} signal */
+export async function showList(main, about, signal) {
   const options = Object.keys(STATUS_TONES).map((status) => html("option", {}, status));
   const filter = html("select", { "aria-label": "Status" }, html("option", { value: "" }, "any status"), ...options);
   const search = searchBox("Search runs", here().search, (search) => narrow({ search }));
   const body = html("section", { class: "card runs", "aria-label": "Runs" });
   const pages = html("div", { class: "bar pages" });
+  /** Of the runs that were asked about. Each takes a request, and a URL among them may hold a password. @type {Map<string, string>} */
+  const parameters = new Map();
+
+  /** @param {Run} run */
+  function drawParameters({ id }) {
+    const reveal = async () => {
+      /** @type {Program} */
+      const program = await call(`runs/${encodeURIComponent(id)}/program`, signal);
+      parameters.set(id, program.parameters?.join(" ") ?? "They are no longer known.");
+      await refresh();
+    };
+    if (parameters.has(id)) return html("code", { class: "finding" }, parameters.get(id) || "No parameters.");
+    return about.may_write ? button("Parameters", () => reveal().catch(report), { class: "quiet" }) : "";
+  }
 
   async function refresh() {
     const [asked, { status, search, before }] = [location.hash, here()];
@@ -28,7 +42,8 @@ export async function showList(main, signal) {
         ? "No runs match."
         : "No runs. `offshoot submit` adds one.";
     const headings = ["Run", "Status", "Owner", "Submitted", "Took"];
-    show(body, runs.length ? table(headings, runs.map(row), (index) => runs[index].id) : empty(nothing));
+    const rows = runs.map((run) => row(run, drawParameters(run)));
+    show(body, runs.length ? table(headings, rows, (index) => runs[index].id) : empty(nothing));
     show(
       pages,
       before ? html("a", { href: linkTo({ status, search }) }, "Newest") : "",
@@ -50,8 +65,8 @@ export async function showList(main, signal) {
   await keepRefreshing(signal, refresh);
 }
 
-/** @param {Run} run */
-function row(run) {
+/** @param {Run} run @param {Node | string} parameters */
+function row(run, parameters) {
   const message = messageOf(run);
   const short = message.length > MESSAGE_LETTERS_MAX ? `${message.slice(0, MESSAGE_LETTERS_MAX)}…` : message;
   return [
@@ -61,6 +76,7 @@ function row(run) {
       html("a", { href: linkTo({ run: run.id }) }, run.name || run.id),
       " ",
       html("code", { class: "faint" }, run.id),
+      parameters,
       html("div", { class: "faint", title: message }, short),
     ),
     badge(...statusOf(run)),

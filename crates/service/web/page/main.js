@@ -1,4 +1,5 @@
-// Chooses the view by the address: `#run=ID` is a run, with `step=NAME` one of its logs, and anything else the list.
+// Chooses the view by the address: `#run=ID` is a run, with `step=NAME` one of its logs or with `file=PATH` one of its
+// files, and anything else the list.
 
 /** @import { About, RunPage } from "./api.js" */
 import { amend, here } from "./address.js";
@@ -37,7 +38,7 @@ async function open(id, signal) {
   /** @type {About} */
   const about = await call("about", signal);
   if (!about.has_queue) id = /** @type {RunPage} */ (await call("runs", signal)).runs[0].id;
-  await (id ? showRun(main, id, about, signal) : showList(main, signal));
+  await (id ? showRun(main, id, about, signal) : showList(main, about, signal));
 }
 
 /** @param {Refusal} [refusal] */
@@ -63,6 +64,7 @@ function askForToken(refusal) {
     route();
   });
   main.replaceChildren(form);
+  signOut.hidden = true;
   report(refusal);
   input.focus();
 }

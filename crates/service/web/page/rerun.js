@@ -2,7 +2,7 @@
 
 /** @import { Program, Run } from "./api.js" */
 import { linkTo } from "./address.js";
-import { call, request } from "./api.js";
+import { call, insist } from "./api.js";
 import { action, button, html } from "./dom.js";
 
 /** @param {string} path @param {AbortSignal} signal */
@@ -26,7 +26,7 @@ export async function offerNewRun(path, signal) {
       reuse: reuse.checked,
     };
     /** @type {Run} */
-    const run = await (await request(`${path}/rerun`, signal, "POST", body, headers)).json();
+    const run = await insist(`${path}/rerun`, signal, body, headers);
     location.hash = linkTo({ run: run.id });
   }
 

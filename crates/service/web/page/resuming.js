@@ -8,7 +8,8 @@ import { ask, html } from "./dom.js";
  * @param {Step[]} steps @param {string | null} message
  */
 export function spentCommands(steps, message) {
-  const isSpent = (/** @type {Step} */ { attempts, outcome }) => attempts.at(-1)?.once && outcome !== "succeeded";
+  const isSpent = (/** @type {Step} */ { attempts }) =>
+    attempts.at(-1)?.once && attempts.at(-1)?.outcome !== "succeeded";
   const named = [...(message ?? "").matchAll(/--again '(.*?)'(?= --again '|`)/g)].map(([, name]) => name);
   return [...new Set([...steps.filter(isSpent).map(({ name }) => name), ...named])];
 }

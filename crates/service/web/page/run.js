@@ -1,11 +1,12 @@
-// One run: its heading, and its panels or one of its logs.
+// One run: its heading, and its panels, one of its logs or one of its files.
 
 /** @import { About, Graph, LogLine, Program, Run, RunEvent, Status } from "./api.js" */
-import { Activity, heldBack } from "./activity.js";
+import { Activity, heldBack, reasonsForWaits } from "./activity.js";
 import { amend, here, linkTo } from "./address.js";
-import { Refusal, call, keepRefreshing, readLines, request } from "./api.js";
+import { Refusal, call, insist, keepRefreshing, readLines, request } from "./api.js";
 import { ApprovalsView } from "./approvals.js";
-import { action, badge, button, card, empty, html, legend, save, searchBox, show, table } from "./dom.js";
+import { action, ask, badge, button, card, empty, html, legend, save, searchBox, show, table } from "./dom.js";
+import { FileView, FilesView } from "./files.js";
 import { duration, messageOf, moment, now, size, statusOf, timeTaken } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
@@ -14,7 +15,7 @@ import { readLastLines } from "./reasons.js";
 import { offerNewRun } from "./rerun.js";
 import { askToRunAgain, spentCommands } from "./resuming.js";
 import { StdoutView } from "./stdout.js";
-import { inOrder, stepRow, tally } from "./steps.js";
+import { inOrder, stepRow, tally, wordsOf } from "./steps.js";
 import { drawTimeline } from "./timeline.js";
 import { Waits } from "./waits.js";
 
@@ -29,8 +30,8 @@ export async function showRun(main, id, about, signal) {
     // It ends when its state folder has come to hold another run.
     const shown = new AbortController();
     const view = new RunView(id, about, AbortSignal.any([signal, shown.signal]), () => shown.abort());
-    const { heading, facts, message, logs } = view;
-    const content = [heading, ...(logs ? [logs.element] : [facts, message, ...view.panels()])];
+    const { heading, facts, message, waiting, detail } = view;
+    const content = [heading, ...(detail ? [detail.element] : [facts, message, waiting, ...view.panels()])];
     main.replaceChildren();
     await keepRefreshing(view.signal, async () => {
       /** @type {Run} */
@@ -49,7 +50,7 @@ class RunView {
   trouble = html("span", { class: "end trouble", role: "alert" });
   // Each order has a place of its own, so that a second click never gives the other.
   resume = action("Resume", () => this.confirmAndResume(), this.trouble);
-  cancel = action("Cancel", () => this.order("cancel"), this.trouble);
+  cancel = action("Cancel", () => this.confirmAndCancel(), this.trouble);
   orders = html("div", { class: "bar", hidden: "" }, this.resume, this.cancel);
   rerun = action("New run…", () => offerNewRun(this.path, this.signal), this.trouble);
   heading = html("div", { class: "bar heading" }, this.title, this.trouble, this.rerun, this.orders);
@@ -59,10 +60,12 @@ class RunView {
   /** @type {Status | undefined} */
   status;
   isLive = false;
+  isOver = false;
   /** A cancel that gave an error may have stopped the run without being confirmed. */
   isCancelUnconfirmed = false;
   facts = html("dl", { class: "facts" });
   message = html("div", { hidden: "" });
+  waiting = html("div", { class: "card message wait waiting", hidden: "" });
   graph = html("div", { class: "scroll" });
   timeline = html("div", { class: "scroll" });
   outputs = html("div", { class: "scroll outputs" });
@@ -92,8 +95,14 @@ class RunView {
     this.id = id;
     this.approvals = new ApprovalsView(this.path, signal);
     this.stdout = about.has_queue ? new StdoutView(this.path, id, signal) : undefined;
-    const { step } = here();
-    this.logs = step ? new LogView(this.path, step, signal) : undefined;
+    this.files = new FilesView(this.path, id, signal);
+    const { step, file } = here();
+    /** What is shown in place of the panels. */
+    this.detail = step
+      ? new LogView(this.path, step, signal)
+      : file
+        ? new FileView(this.path, file, signal)
+        : undefined;
   }
 
   panels() {
@@ -111,28 +120,33 @@ class RunView {
       card("Steps", this.steps, this.tally, search("steps")),
       this.stdout?.element ?? "",
       card("Outputs", this.outputs, search("outputs"), ...download),
+      this.files.element,
       card("Timeline", this.timeline, legend({ ...waits, ...fates })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
       card("Program", this.source),
     ];
   }
 
+  async confirmAndCancel() {
+    const body = html("p", {}, "Its commands are stopped. What it has acknowledged is kept, and it can be resumed.");
+    if ((await ask("Cancel this run?", [body], ["Let it run", "Cancel the run"])) === 0) return;
+    this.isCancelUnconfirmed = true;
+    /** @type {Run} */
+    const run = await insist(`${this.path}/cancel`, this.signal);
+    this.isCancelUnconfirmed = false;
+    this.drawHeading(run);
+  }
+
   async confirmAndResume() {
+    if (!(await this.approvals.confirmResume())) return;
     /** @type {Run} */
     const { message } = await call(this.path, this.signal);
     await this.readEvents();
     const spent = spentCommands(inOrder(this.history.commands, false), message);
     const again = spent.length ? await askToRunAgain(spent) : [];
-    if (again) await this.order("resume", { again });
-  }
-
-  /** @param {"cancel" | "resume"} what @param {object} [body] */
-  async order(what, body) {
-    this.isCancelUnconfirmed = what === "cancel";
-    /** @type {Run} */
-    const run = await call(`${this.path}/${what}`, this.signal, "POST", body);
+    if (!again) return;
     this.isCancelUnconfirmed = false;
-    this.drawHeading(run);
+    this.drawHeading(await call(`${this.path}/resume`, this.signal, "POST", { again }));
   }
 
   /** @param {Element} notice */
@@ -167,7 +181,7 @@ class RunView {
     const isDrawn = run.finished_at !== null && run.finished_at === this.drawnEnd;
     if (!isDrawn && this.drawnEnd !== null) show(this.downloadNotice);
     if (!isDrawn) await this.readEvents();
-    if (this.logs) this.logs.update(run, this.history.commands);
+    if (this.detail) await this.detail.update(run, this.history.commands);
     else if (!isDrawn) await this.drawPanels(run);
     this.drawnEnd = run.finished_at;
   }
@@ -188,7 +202,7 @@ class RunView {
   /** @param {Run} run */
   async drawPanels(run) {
     const { history } = this;
-    this.isLive = run.status === "running";
+    [this.isLive, this.isOver] = [run.status === "running", run.finished_at !== null];
     // A run from an earlier version has logs, but no events about commands.
     if (history.commands.size === 0 && run.finished_at !== null) {
       const add = (/** @type {LogLine} */ { name }) => history.commands.set(name, []);
@@ -196,10 +210,17 @@ class RunView {
     }
     this.drawFacts(run);
     this.drawSteps();
+    await this.approvals.refresh(
+      this.about.may_write && !this.isOver && !run.cancelling && this.about.name,
+      this.isOver,
+    );
     this.program ??= await this.ifSaved("graph");
     this.status = run.status === "queued" ? undefined : await this.ifSaved("status");
     this.drawFacts(run);
     this.drawOutputs();
+    const reasons = this.isLive ? reasonsForWaits(this.status?.engines ?? []) : [];
+    show(this.waiting, reasons.join("\n"));
+    this.waiting.hidden = reasons.length === 0;
     const steps = this.activity.update(this.status?.engines ?? [], performance.now() / 1000);
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
     const held = heldBack(this.status?.engines ?? []);
@@ -207,12 +228,10 @@ class RunView {
     show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.finished_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
     if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));
-    await this.approvals.refresh(
-      this.about.may_write && run.finished_at === null && !run.cancelling && this.about.name,
-    );
     await this.stdout?.refresh();
     await readLastLines(inOrder(history.commands, this.isLive), this.path, this.signal, !this.isLive);
     this.drawSteps();
+    await this.files.refresh(this.isOver);
   }
 
   /** @param {Program} [source] */
@@ -251,11 +270,11 @@ class RunView {
     this.resume.disabled = !isOver || Boolean(run.superseded_by);
     this.rerun.hidden = !this.about.may_write;
     const place = html("code", { class: "faint" }, this.about.has_queue ? run.id : "");
-    const name = this.logs ? html("a", { href: linkTo({ run: this.id }) }, `← ${run.name}`) : run.name;
+    const name = this.detail ? html("a", { href: linkTo({ run: this.id }) }, `← ${run.name}`) : run.name;
     show(this.title, html("h1", {}, name), badge(status, tone), place);
     show(this.message, html("p", { class: `card message ${tone}` }, messageOf(run)));
     this.message.hidden = !messageOf(run);
-    document.title = [this.logs?.name, run.name, status, "Offshoot"].filter(Boolean).join(" · ");
+    document.title = [this.detail?.name, run.name, status, "Offshoot"].filter(Boolean).join(" · ");
   }
 
   /** @param {Run} run */
@@ -266,12 +285,15 @@ class RunView {
     const isResumed = run.queued_at > run.submitted_at && run.started_at !== null;
     const earlier = roots.filter(({ ended }) => isResumed && ended !== undefined && ended < run.queued_at);
     const secondsBefore = earlier.reduce((sum, { requested, ended = 0 }) => sum + ended - requested, 0);
+    const linkToRun = (/** @type {string | null} */ id) => id && html("a", { href: linkTo({ run: id }) }, id);
     const facts = {
       [this.about.has_queue ? "Submitted" : "Started"]: moment(run.submitted_at),
       Owner: run.owner,
       Priority: run.priority,
       Group: run.group,
-      "Superseded by": run.status !== "succeeded" && run.superseded_by,
+      "New run of": linkToRun(run.rerun_of),
+      "Superseded by": run.status !== "succeeded" && linkToRun(run.superseded_by),
+      "Cancelled by": run.status !== "succeeded" && run.cancelled_by,
       "Began after": isResumed && began !== undefined && duration(began - run.submitted_at),
       [isResumed ? "Last in the queue" : "In the queue"]:
         this.about.has_queue && run.started_at !== null && duration(run.started_at - run.queued_at),
@@ -287,7 +309,9 @@ class RunView {
     const known = Object.entries(facts).filter(([, value]) => value);
     show(
       this.facts,
-      ...known.map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, `${value}`))),
+      ...known.map(([name, value]) =>
+        html("div", {}, html("dt", {}, name), html("dd", {}, value instanceof Node ? value : `${value}`)),
+      ),
     );
   }
 
@@ -300,13 +324,7 @@ class RunView {
     const steps = inOrder(this.history.commands, this.isLive);
     show(this.tally, ...tally(steps));
     const headings = ["Command", "Outcome", "Took", "Earlier attempts", "Host"];
-    this.drawTable(
-      "steps",
-      headings,
-      steps,
-      ({ name, which }) => `${name} ${which}`,
-      (step) => stepRow(this.id, step, this.isLive),
-    );
+    this.drawTable("steps", headings, steps, wordsOf, (step) => stepRow(this.id, step, this.isLive));
   }
 
   /** What is acknowledged comes from the journal, since a root may die before it says so. */
@@ -345,7 +363,7 @@ class RunView {
       this[panel],
       rows.length
         ? table(headings, rows, (index) => nameOf(found[index]))
-        : empty(text ? "None match." : "None so far."),
+        : empty(text ? "None match." : this.isOver ? "None." : "None so far."),
       rest ? html("p", { class: "empty" }, `And ${rest} more. `, button("Show more", showMore)) : "",
     );
   }

@@ -1,6 +1,7 @@
 // The end of what a run has sent to `stdout()`.
 
 import { Refusal, request } from "./api.js";
+import { createPainter } from "./colours.js";
 import { action, card, html, save, show } from "./dom.js";
 import { size } from "./format.js";
 
@@ -35,7 +36,10 @@ export class StdoutView {
     for (let left = length - offset, chunk; left > 0 && (chunk = (await reader?.read())?.value); left -= chunk.length)
       text += decoder.decode(chunk.subarray(0, left), { stream: true });
     await reader?.cancel();
-    show(this.#text, html("pre", {}, text));
+    const [paint, lines] = [createPainter(), html("pre")];
+    text.split("\n").forEach((line, at) => lines.append(at ? "\n" : "", ...paint(line)));
+    lines.normalize();
+    show(this.#text, lines);
     show(this.#extent, offset ? `The last ${size(length - offset)} of ${size(length)}` : size(length));
     [this.#length, this.element.hidden] = [length, length === 0];
   }

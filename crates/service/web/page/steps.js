@@ -7,12 +7,14 @@
  */
 import { linkTo } from "./address.js";
 import { badge, html } from "./dom.js";
+import { linkToReports } from "./files.js";
 import { byName, duration, now, size } from "./format.js";
 
 /** In the order of the list. @type {Record<string, string>} */
 const TONES = {
   failed: "bad",
   lost: "bad",
+  tolerated: "wait",
   running: "busy",
   stopped: "",
   unknown: "",
@@ -21,8 +23,12 @@ const TONES = {
 };
 const ORDER = Object.keys(TONES);
 
-/** @param {Attempt | undefined} attempt @param {boolean} isLive Whether the run is. */
+/**
+ * One is `tolerated` if the program has let a bad status or a failed test pass.
+ * @param {Attempt | undefined} attempt @param {boolean} isLive Whether the run is.
+ */
 function outcomeOf(attempt, isLive) {
+  if (attempt?.outcome === "succeeded" && (attempt.exitCode || attempt.tests?.failed)) return "tolerated";
   return attempt ? (attempt.outcome ?? (isLive ? "running" : "lost")) : "unknown";
 }
 
@@ -103,19 +109,24 @@ export function stepRow(run, { name, which, attempts }, isLive) {
   const title = html("span", {}, link, html("span", { class: "faint" }, which && ` ${which}`));
   const last = attempts.at(-1);
   const host = last?.life.host ?? (last?.life.handOffs.length === 0 ? "the root's" : "");
-  const outcome = html("div", {}, drawOutcome(attempts, isLive), ...(last ? findings(last) : []));
+  const outcome = html("div", {}, drawOutcome(attempts, isLive), ...(last ? findings(run, last) : []));
   return [title, outcome, timeOf(attempts, isLive), earlierOutcomes(attempts), host];
 }
 
-/** What its reports say or, unless they name a failure, its last line. @param {Attempt} attempt */
-function findings({ tests, lastLine }) {
+/** What a search looks in. @param {Step} step */
+export function wordsOf({ name, which, attempts }) {
+  return [name, which, ...(attempts.at(-1)?.tests?.failures ?? []).map((test) => test.name)].join(" ");
+}
+
+/** What its reports say or, unless they name a failure, its last line. @param {string} run @param {Attempt} attempt */
+function findings(run, { name, tests, lastLines = [] }) {
   const failures = tests?.failures ?? [];
   const unnamed = (tests?.failed ?? 0) - failures.length;
   const lines = [
     tests && `Tests: ${tests.failed} failed, ${tests.passed} passed, ${tests.skipped} skipped`,
     ...failures.map(({ name, message }) => (message ? `${name}: ${message}` : name)),
-    unnamed > 0 && `And ${unnamed} more.`,
-    failures.length === 0 && lastLine,
+    unnamed > 0 && html("a", { href: linkToReports(run, name) }, `And ${unnamed} more, in its reports.`),
+    ...(failures.length === 0 ? lastLines : []),
   ];
   return lines.flatMap((line) => (line ? [html("code", { class: "finding faint" }, line)] : []));
 }

@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { duration } from "../page/format.js";
 import {
   binary,
+  cancel,
   downloadLog,
   folder,
   photograph,
@@ -21,7 +22,9 @@ import {
   withPage,
 } from "./harness.js";
 import "./explanations.js";
+import "./files.js";
 import "./orders.js";
+import "./truths.js";
 
 const MARKUP = "<img src=x onerror=alert(1)><b>é</b>";
 
@@ -91,13 +94,13 @@ test("users' text stays text, and a run can be cancelled and resumed after signi
     await see(page, ".graph .cut", MARKUP);
     await see(page, ".source > pre", `text=${MARKUP}`);
     await see(page, ".source details", /markup.flow.*treatment main/);
-    const cancel = page.getByRole("button", { name: "Cancel" });
-    await page.route("**/cancel", (route) => route.abort(), { times: 1 });
-    await cancel.click();
-    await see(page, ".trouble", "Cancel failed");
-    const place = await cancel.boundingBox();
+    await page.route("**/cancel", (route) => route.abort());
+    await cancel(page);
+    await see(page, ".trouble", "Cancel got no reply");
+    await page.unroute("**/cancel");
+    const place = await page.getByRole("button", { name: "Cancel" }).boundingBox();
     assert.ok(place);
-    await cancel.click();
+    await cancel(page);
     await see(page, ".badge", "cancelled");
     /** @type {string[]} */
     const orders = [];
@@ -185,7 +188,9 @@ test("a command's steps are in one log, and a request for an engine shows while 
   const [waiting, slowToken] = [order("steps.flow"), readFileSync(join(folder, "slow/token"), "utf8").trim()];
   await withPage(`${slow}/#token=${slowToken}&run=${waiting}`, async (page) => {
     await see(page, ".timeline > div", /ci/);
-    await page.getByRole("button", { name: "Cancel" }).click();
+    await see(page, ".waiting", /ci.* waits for an engine: an engine is starting/);
+    await cancel(page);
+    await page.locator(".waiting").waitFor({ state: "hidden" });
     await see(page, ".heading .badge", "cancelled");
   }).finally(() => order("--cancel", waiting));
 });

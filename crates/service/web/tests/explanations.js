@@ -8,8 +8,10 @@ import { join } from "node:path";
 import { test } from "node:test";
 import {
   binary,
+  cancel,
   folder,
   photograph,
+  press,
   runProgram,
   see,
   service,
@@ -43,11 +45,6 @@ function storeAsEarlierRelease(state, events = eventsOf(state)) {
   const later = ["items", "waits_for", "once"];
   const lines = events.map((event) => JSON.stringify(event, (key, value) => (later.includes(key) ? undefined : value)));
   writeFileSync(join(folder, state, "events.jsonl"), `${lines.join("\n")}\n`);
-}
-
-/** @param {Page} page @param {string} name */
-function press(page, name) {
-  return page.getByRole("button", { name, exact: true }).click();
 }
 
 /** The titles of an engine's bars. @param {Page} page @param {string} subgraph */
@@ -106,7 +103,7 @@ test("a live hand-off that waits for files isn't said to wait for an engine", as
   await withPage(submitProgram("starved", body), async (page) => {
     await see(page, ".timeline rect.starved");
     assert.deepEqual(await barsOf(page, "pack/sh"), ["Waiting for input"]);
-    await press(page, "Cancel");
+    await cancel(page);
     await see(page, ".heading .badge", "cancelled");
   });
 });
@@ -122,7 +119,7 @@ test("an attempt that printed nothing is still there after a resume", async () =
   await withPage(submitProgram("silent", `sh('''${script}''', env: { HERE: here })`), async (page) => {
     await page.locator(".steps a").click();
     await see(page, ".log");
-    await press(page, "Cancel");
+    await cancel(page);
     await see(page, ".heading .badge", "cancelled");
     writeFileSync(join(folder, "speak"), "");
     await press(page, "Resume");
@@ -155,7 +152,7 @@ test("a download says which outputs it leaves out, and gives no empty archive", 
     await press(page, "Download");
     await see(page, ".trouble", /Nothing to download.*only finished outputs: dist/);
     // Once the run is at rest, what it has shown of the folder comes too.
-    await press(page, "Cancel");
+    await cancel(page);
     await see(page, ".heading .badge", "cancelled");
     const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Download")]);
     const names = execFileSync("tar", ["-tf", await download.path()], { encoding: "utf8" });
@@ -170,7 +167,7 @@ test("a `once` command is run again only when that is confirmed", async () => {
   const address = submitProgram("once", `let deploy = sh('''${script}''', env: { HERE: here }, once: true)`);
   await withPage(`${address}&step=deploy/sh`, async (page) => {
     await see(page, ".log", "deploying");
-    await press(page, "Cancel");
+    await cancel(page);
     await press(page, "Resume");
     await see(page, "dialog li", "deploy/sh");
     await photograph(page, "once");
@@ -297,7 +294,7 @@ test("a log that grows stays where it was scrolled to", async () => {
     writeFileSync(join(folder, "grow"), "");
     await see(page, ".extent", "of 1800");
     assert.match(await page.locator(".extent").innerText(), /Showing 501 to 1500/);
-    await press(page, "Cancel");
+    await cancel(page);
     await see(page, ".heading .badge", "cancelled");
   });
 });

@@ -71,6 +71,23 @@ export function see(page, selector, hasText) {
 }
 
 /** @param {Page} page @param {string} name */
+export function press(page, name) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+/** @param {Page} page */
+export async function cancel(page) {
+  await press(page, "Cancel");
+  await press(page, "Cancel the run");
+}
+
+/** @param {string} name @param {string} program @param {...string} words @returns {string} Its page. */
+export function submitText(name, program, ...words) {
+  writeFileSync(join(folder, `${name}.flow`), program);
+  return `${service}/#token=${token}&run=${submit(`${name}.flow`, ...words)}`;
+}
+
+/** @param {Page} page @param {string} name */
 export async function photograph(page, name) {
   const { SCREENSHOTS } = process.env;
   if (SCREENSHOTS) await page.screenshot({ path: join(SCREENSHOTS, `${name}.png`), fullPage: true });

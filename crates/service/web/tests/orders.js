@@ -4,13 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { folder, photograph, see, service, submit, token, withPage } from "./harness.js";
-
-/** @param {string} name @param {string} program @param {...string} words @returns {string} Its page. */
-function submitText(name, program, ...words) {
-  writeFileSync(join(folder, `${name}.flow`), program);
-  return `${service}/#token=${token}&run=${submit(`${name}.flow`, ...words)}`;
-}
+import { cancel, folder, photograph, see, submit, submitText, withPage } from "./harness.js";
 
 test("a failed step shows its last line and its host, and a new run has the changed parameters", async () => {
   const program = `treatment main(code: Int, word: String, key: Secret, lines: Int = 1, end: String = "end") {
@@ -92,7 +86,7 @@ test("a step's failed tests are named, though another step ran after it", async 
 test("the time of a run that is cancelled as it waits for an approval has that wait, which wasn't in the queue", async () => {
   await withPage(submitText("unanswered", `treatment main() { approval("go") }`), async (page) => {
     await see(page, ".heading .badge", "waiting");
-    await page.getByRole("button", { name: "Cancel" }).click();
+    await cancel(page);
     await see(page, ".facts", /Last in the queue0 msTook[^a-z]*[ms].* with waits/);
   });
 });
@@ -150,7 +144,7 @@ test("a comment goes only with the answer that it was typed for, and one that co
     submit("--approve", address.split("run=")[1], "--approval", "c");
     await press("Approve c");
     await see(page, ".trouble", "your comment wasn't recorded: late");
-    await press("Cancel");
+    await cancel(page);
   });
 });
 
@@ -163,7 +157,7 @@ test("the first wait in the queue is still shown after an approval", async () =>
   await withPage(ahead, async (page) => {
     await see(page, ".steps tr", /running.*\b[2-9](\.\d)? s|\d\d(\.\d)? s/);
     const seconds = (Date.now() - submitted) / 1000;
-    await page.getByRole("button", { name: "Cancel" }).click();
+    await cancel(page);
     await page.goto(address);
     await see(page, ".heading .badge", "waiting");
     await page.getByRole("button", { name: "Approve" }).click();

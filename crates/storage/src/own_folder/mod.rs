@@ -17,5 +17,5 @@ pub mod shared_paths;
 pub use backup::{Backup, back_up, remove_unused_packs};
 pub use changes::{Changes, Content, Item};
 pub use moving::{move_own_folder, moved, portable};
-pub use outputs::BackedUpOutputs;
+pub use outputs::{BackedUpBodies, BackedUpOutputs};
 pub use restore::restore;

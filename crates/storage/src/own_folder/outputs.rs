@@ -3,7 +3,7 @@
 use super::changes::{Content, Item};
 use super::index::{Index, Order};
 use super::moving::within;
-use super::packs::{self, PackReader};
+use super::packs::{self, Extent, PackReader};
 use crate::error::{Error, Result, fail};
 use crate::remote::{Mirror, NOTES_FOLDER};
 use crate::{journal, status};
@@ -12,6 +12,7 @@ use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_s3::Object;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 
 /// As on Linux.
@@ -25,7 +26,34 @@ pub struct BackedUpOutputs {
     /// How many finished outputs aren't in that folder.
     pub elsewhere: usize,
     /// The bytes of the files among `items`, one after another. A file that has several names comes under its first.
-    pub bodies: Box<dyn Iterator<Item = Result<Bytes, Error>> + Send>,
+    pub bodies: BackedUpBodies,
+}
+
+pub struct BackedUpBodies {
+    packs: Object,
+    extents: Vec<Extent>,
+}
+
+impl BackedUpBodies {
+    /// Fetches only the extents that the range touches. Each step blocks.
+    pub fn read(mut self, range: Range<u64>) -> impl Iterator<Item = Result<Bytes, Error>> + Send {
+        let (mut end, mut offset) = (0, 0);
+        self.extents.retain(|extent| {
+            let start = end;
+            end += u64::from(extent.len);
+            if end <= range.start {
+                offset = end;
+            }
+            range.start < end && start < range.end
+        });
+        let mut packs = PackReader::new(self.packs, self.extents.into());
+        std::iter::from_fn(move || packs.read().transpose()).map(move |bytes| {
+            let (bytes, start) = (bytes?, offset);
+            offset += bytes.len() as u64;
+            let within = |place: u64| (place.clamp(start, offset) - start) as usize;
+            Ok(bytes.slice(within(range.start)..within(range.end)))
+        })
+    }
 }
 
 impl BackedUpOutputs {
@@ -85,8 +113,7 @@ impl BackedUpOutputs {
             }
             items.push((name.clone(), item.clone(), file.map_or(Ok(0), |file| index.len_of(file))?));
         }
-        let mut packs = PackReader::new(packs_of(state)?, extents.into());
-        let bodies = Box::new(std::iter::from_fn(move || packs.read().map_err(Error::from).transpose()));
+        let bodies = BackedUpBodies { packs: packs_of(state)?, extents };
         Ok(Some(Self { items, tops, elsewhere, bodies }))
     }
 }

@@ -10,6 +10,9 @@ CREATE TABLE watches (
 CREATE INDEX watches_open ON watches (audience) WHERE is_open;
 -- In JSON, what has started a pipeline's run. Only the service sets it.
 ALTER TABLE runs ADD COLUMN triggered_by TEXT;
+-- The id of the run that it repeats, and the name of the token that has cancelled it.
+ALTER TABLE runs ADD COLUMN rerun_of TEXT;
+ALTER TABLE runs ADD COLUMN cancelled_by TEXT;
 -- See `heads.rs`.
 CREATE TABLE heads (pipeline TEXT NOT NULL, name TEXT NOT NULL, json TEXT NOT NULL, PRIMARY KEY (pipeline, name)) STRICT;
 

@@ -8,6 +8,7 @@ CREATE INDEX runs_by_deadline ON runs (deadline_at) WHERE status = 'waiting';
 INSERT INTO settings VALUES ('oldest_version', '2') ON CONFLICT (name) DO UPDATE SET value = '2';
 
 ALTER TABLE runs ADD COLUMN labels TEXT NOT NULL DEFAULT '{}', ADD COLUMN triggered_by TEXT;
+ALTER TABLE runs ADD COLUMN rerun_of TEXT, ADD COLUMN cancelled_by TEXT;
 -- The restore of an earlier release's dump leaves these behind, and a foreign key would stop it.
 DROP TABLE IF EXISTS labels, watches, heads;
 CREATE TABLE labels (label TEXT COLLATE "C" NOT NULL, run_number BIGINT NOT NULL, PRIMARY KEY (label, run_number));

@@ -1,0 +1,85 @@
+//! A run's outputs and reports, one by one.
+
+use crate::object_storage::seaweed;
+use crate::support::{Service, answer};
+use reqwest::Method;
+use serde_json::json;
+
+const PROGRAM: &str = r#"treatment main() {
+    let made = sh('''echo '<script>1</script>' > 'a é#.html'; seq 2000000 > big; ln big twin; : > empty; seq 3 > z
+        ln -s ../p.flow link; ln -s .. up; echo '<testsuite/>' > r.xml''',
+        keep: ["*.html", "big", "twin", "empty", "link", "up", "z"], reports: ["r.xml"])
+    made.files | write_files("out")
+}"#;
+
+fn gives_each_file(service: &Service) {
+    service.write("p.flow", PROGRAM);
+    let id = service.command(&["submit", "p.flow", "--upload", "p.flow"], 0).0.trim().to_owned();
+    service.expect(&id, "succeeded");
+    let (files, big) = (format!("/v1/runs/{id}/files"), service.shell("seq 2000000"));
+    let output = |path: &str, bytes: usize| json!({ "path": path, "kind": "output", "bytes": bytes });
+    let report = json!({ "path": "commands.reports/made/sh/1/r.xml", "kind": "report", "bytes": 13 });
+    let all = json!([
+        output("out/a é#.html", 19),
+        output("out/big", big.len()),
+        output("out/empty", 0),
+        output("out/twin", big.len()),
+        output("out/z", 6),
+        report
+    ]);
+    assert_eq!(service.get(&files), json!({ "files": all, "elsewhere": 0, "only_in_archive": 2 }));
+
+    let get = |path: &str| service.request(Method::GET, &format!("{files}/{path}"));
+    let page = get("out/a%20%C3%A9%23.html").send().unwrap();
+    let header = |name| page.headers()[name].to_str().unwrap();
+    assert_eq!([header("content-type"), header("x-content-type-options")], ["text/html", "nosniff"]);
+    assert!(header("content-security-policy").starts_with("sandbox;"));
+    assert_eq!(page.text().unwrap(), "<script>1</script>\n");
+    for (path, text) in [
+        ("out/big", &*big),
+        ("out/twin", &big),
+        ("out/empty", ""),
+        ("out/z", "1\n2\n3\n"),
+        ("commands.reports/made/sh/1/r.xml", "<testsuite/>\n"),
+    ] {
+        assert!(service.text(&format!("{files}/{path}")) == text, "{path}");
+    }
+
+    let end = big.len();
+    for (asked, range) in [
+        ("0-0", 0..1),
+        ("1000001-9000000", 1_000_001..9_000_001),
+        ("-8", end - 8..end),
+        ("14000000-", 14_000_000..end),
+        ("14000000-99999999999", 14_000_000..end),
+    ] {
+        let part = get("out/twin").header("range", format!("bytes={asked}")).send().unwrap();
+        assert_eq!(part.status(), 206);
+        assert_eq!(part.headers()["content-range"], format!("bytes {}-{}/{end}", range.start, range.end - 1));
+        assert!(part.text().unwrap() == big[range], "{asked}");
+    }
+    answer(get("out/z").header("range", "bytes=6-"), 416);
+    for ignored in ["bytes=0-1,3-4", "bytes=3-1", "lines=1-2"] {
+        assert_eq!(get("out/z").header("range", ignored).send().unwrap().text().unwrap(), "1\n2\n3\n");
+    }
+
+    std::os::unix::fs::symlink("../journal", service.run_path(&id, "state/commands.reports/link")).unwrap();
+    std::os::unix::fs::symlink("..", service.run_path(&id, "state/commands.reports/up")).unwrap();
+    for path in ["p.flow", "out", "out/link", "out/up/p.flow", "out%2F..%2Fp.flow", "..%2Fstdout", "out/none"] {
+        answer(get(path), 404);
+    }
+    for path in ["link", "up/commands.log", "made", "..%2Fcommands.log", "a%00"] {
+        answer(get(&format!("commands.reports/{path}")), 404);
+    }
+}
+
+#[test]
+fn each_output_and_report_comes_by_itself_and_nothing_else_does() {
+    gives_each_file(&Service::new(&[]));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn each_output_comes_by_itself_from_a_backup() {
+    seaweed::with_bucket(|| gives_each_file(&Service::new(&["--state=s3://test/single-files"])));
+}

@@ -1,0 +1,157 @@
+//! A run's files, one by one: the plain files of its [download](crate::outputs), and its commands' reports.
+
+use crate::archive::Packing;
+use crate::folder::RunFolder;
+use crate::model::{FileList, ListedFile, Run};
+use crate::outputs::Outputs;
+use crate::{Error, Result};
+use bytes::Bytes;
+use offshoot_os::PathHandle;
+use offshoot_run::folder::REPORTS;
+use offshoot_storage::{BackedUpBodies, BackedUpOutputs, Content};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::{Component, Path};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+
+pub type Chunks = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
+
+/// All of its methods block.
+pub struct RunFiles {
+    pub run: Run,
+    pub has_run: bool,
+    pub folder: RunFolder,
+}
+
+pub struct OpenFile {
+    pub bytes: u64,
+    place: Place,
+}
+
+enum Place {
+    Disk(File),
+    Backup { bodies: BackedUpBodies, start: u64 },
+}
+
+impl RunFiles {
+    pub fn list(&self) -> Result<FileList> {
+        let (outputs, elsewhere) = self.outputs()?;
+        let (mut reports, source) = (Packing::default(), self.folder.local_state.join(REPORTS));
+        if source.is_dir() {
+            reports.add(&source, REPORTS.into(), &|_| true).map_err(Error::cannot("list the run's reports"))?;
+        }
+        let mut list = FileList { files: Vec::new(), elsewhere, only_in_archive: 0 };
+        for (kind, packing) in [("output", outputs), ("report", reports)] {
+            for (name, bytes) in lengths(&packing).map_err(Error::cannot("list the run's files"))? {
+                let is_hidden_by_reports = kind == "output" && name.starts_with(REPORTS);
+                match (name.to_str(), bytes) {
+                    (Some(path), Some(bytes)) if !is_hidden_by_reports => {
+                        list.files.push(ListedFile { path: path.replace(std::path::MAIN_SEPARATOR, "/"), kind, bytes });
+                    }
+                    _ => list.only_in_archive += usize::from(kind == "output"),
+                }
+            }
+        }
+        Ok(list)
+    }
+
+    /// `None` unless the list has it.
+    pub fn open(&self, name: &Path) -> Result<Option<OpenFile>> {
+        let opened = if name.starts_with(REPORTS) {
+            open_through_no_link(&self.folder.local_state, name)
+        } else {
+            match self.outputs()?.0 {
+                Packing { backed_up: Some(outputs), .. } => Ok(open_in_backup(outputs, name)),
+                outputs if outputs.files.contains_key(name) => open_through_no_link(&self.folder.work(), name),
+                _ => Ok(None),
+            }
+        };
+        opened.map_err(Error::cannot("open the run's file"))
+    }
+
+    /// With the count of those that aren't in the run's own folder.
+    fn outputs(&self) -> Result<(Packing, usize)> {
+        match Outputs::find(&self.run, self.has_run, &self.folder)? {
+            Outputs::Loose(packing, elsewhere) => {
+                if packing.backed_up.is_some() {
+                    crate::reports::check_not_removed(&self.run.state, self.run.status.is_success())?;
+                }
+                Ok((*packing, elsewhere))
+            }
+            Outputs::Packed(_) => Err(Error::Conflict(
+                "the run ended before its service had replicas, so its outputs come only as one archive".into(),
+            )),
+        }
+    }
+}
+
+/// Of all but the folders. A link has none.
+fn lengths(packing: &Packing) -> io::Result<Vec<(&Path, Option<u64>)>> {
+    let mut lengths = Vec::new();
+    for (name, source) in &packing.files {
+        let file = source.symlink_metadata()?;
+        lengths.extend((!file.is_dir()).then(|| (name.as_path(), file.is_file().then_some(file.len()))));
+    }
+    for (name, item, bytes) in packing.backed_up.iter().flat_map(|outputs| &outputs.items) {
+        match item.content {
+            Content::File(_) => lengths.push((name, Some(*bytes))),
+            Content::Link(_) => lengths.push((name, None)),
+            Content::Folder => {}
+        }
+    }
+    Ok(lengths)
+}
+
+fn open_through_no_link(top: &Path, name: &Path) -> io::Result<Option<OpenFile>> {
+    let mut handle = PathHandle::open(&top.canonicalize().unwrap_or_else(|_| top.into()));
+    for part in name.components() {
+        handle = match (handle, part) {
+            (Ok(folder), Component::Normal(part)) if folder.metadata()?.is_dir() => folder.entry(part),
+            (Ok(_), _) => return Ok(None),
+            (error, _) => error,
+        };
+    }
+    use io::ErrorKind::{InvalidFilename, InvalidInput, NotFound};
+    let handle = match handle {
+        Err(error) if matches!(error.kind(), NotFound | InvalidFilename | InvalidInput) => return Ok(None),
+        handle => handle?,
+    };
+    let file = handle.metadata()?;
+    file.is_file().then(|| Ok(OpenFile { bytes: file.len(), place: Place::Disk(handle.open_to_read()?) })).transpose()
+}
+
+fn open_in_backup(BackedUpOutputs { items, bodies, .. }: BackedUpOutputs, wanted: &Path) -> Option<OpenFile> {
+    let (mut starts, mut end) = (HashMap::new(), 0);
+    for (name, item, bytes) in items {
+        let Content::File(file) = item.content else { continue };
+        let start = *starts.entry(file).or_insert_with(|| {
+            end += bytes;
+            end - bytes
+        });
+        if name == wanted {
+            return Some(OpenFile { bytes, place: Place::Backup { bodies, start } });
+        }
+    }
+    None
+}
+
+impl OpenFile {
+    /// Each step blocks.
+    pub fn read(self, range: Range<u64>) -> Chunks {
+        match self.place {
+            Place::Backup { bodies, start } => {
+                Box::new(bodies.read(start + range.start..start + range.end).map(|it| it.map_err(io::Error::other)))
+            }
+            Place::Disk(file) => Box::new(range.clone().step_by(CHUNK_BYTES as usize).map(move |offset| {
+                let wanted = CHUNK_BYTES.min(range.end - offset) as usize;
+                match offshoot_os::read_at(&file, offset, wanted)? {
+                    chunk if chunk.len() == wanted => Ok(chunk.into()),
+                    _ => Err(io::Error::other("the file changed while it was read")),
+                }
+            })),
+        }
+    }
+}
