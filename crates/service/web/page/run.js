@@ -30,8 +30,8 @@ export async function showRun(main, id, about, signal) {
     // It ends when its state folder has come to hold another run.
     const shown = new AbortController();
     const view = new RunView(id, about, AbortSignal.any([signal, shown.signal]), () => shown.abort());
-    const { heading, facts, message, waiting, detail } = view;
-    const content = [heading, ...(detail ? [detail.element] : [facts, message, waiting, ...view.panels()])];
+    const { heading, facts, message, detail } = view;
+    const content = [heading, ...(detail ? [detail.element] : [facts, message, ...view.panels()])];
     main.replaceChildren();
     await keepRefreshing(view.signal, async () => {
       /** @type {Run} */
@@ -118,6 +118,7 @@ class RunView {
     return [
       this.approvals.element,
       card("Steps", this.steps, this.tally, search("steps")),
+      this.waiting,
       this.stdout?.element ?? "",
       card("Outputs", this.outputs, search("outputs"), ...download),
       this.files.element,
