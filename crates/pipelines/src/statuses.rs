@@ -1,8 +1,9 @@
 //! The status of each of a run's top-level jobs, which follows from its program and its events.
 //!
-//! No event says that a job is over. So before a run has succeeded, only a job with a fixed number of commands can.
+//! No event says that a job is over. So before a run has succeeded, only a job with a fixed number of commands, and no `fail`, can.
 
 use offshoot_graph::{CommandOption, GraphId, Node, OnFailure, Op, Program};
+use offshoot_treatment::Hidden;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -29,7 +30,7 @@ pub struct Status {
 /// What a program says of some steps.
 #[derive(Clone, Copy)]
 struct Shape {
-    /// `None` if only the run will tell.
+    /// How many must succeed for the steps to have done so. `None` if only the run will tell.
     commands: Option<usize>,
     /// Whether a failure may be caught or retried.
     may_recover: bool,
@@ -76,6 +77,7 @@ impl Shapes<'_> {
             Op::Scope { body, .. } => self.of_graph(body),
             Op::If { then, otherwise, .. } => self.of_graph(then).and(self.of_graph(otherwise)).any_number_of_times(),
             Op::Each { body, .. } => self.of_graph(body).any_number_of_times(),
+            ref op if Hidden::of(op) == Some(Hidden::Fail) => Shape { commands: None, ..Shape::EMPTY },
             _ => Shape::EMPTY,
         }
     }
@@ -93,6 +95,12 @@ pub struct Jobs {
     shapes: HashMap<String, Shape>,
     /// Those that have begun.
     begun: BTreeMap<String, Job>,
+    /// The step whose failure ended the run. It need not be a command.
+    culprit: Option<String>,
+}
+
+fn job_of(step: &str) -> &str {
+    step.split(['/', '[']).next().unwrap_or_default()
 }
 
 impl Jobs {
@@ -103,7 +111,7 @@ impl Jobs {
         for (name, shape) in named.into_iter().chain(program.finally.map(|id| ("finally", finder.of_graph(id)))) {
             shapes.entry(name.into()).and_modify(|sum: &mut Shape| *sum = sum.and(shape)).or_insert(shape);
         }
-        Self { shapes, begun: BTreeMap::new() }
+        Self { shapes, ..Self::default() }
     }
 
     pub fn names(&self) -> impl Iterator<Item = &String> {
@@ -118,9 +126,12 @@ impl Jobs {
     }
 
     pub fn note(&mut self, event: &Value) {
+        if matches!(event["event"].as_str(), Some("root_started" | "run_finished")) {
+            self.culprit = event["subgraph"].as_str().filter(|_| event["status"] == "failed").map(String::from);
+        }
         let is_command = matches!(event["event"].as_str(), Some("command_started" | "command_finished"));
         let Some(command) = event["name"].as_str().filter(|_| is_command) else { return };
-        let name = command.split(['/', '[']).next().unwrap_or_default();
+        let name = job_of(command);
         self.begin(name);
         let is_counted = self.shape(name).commands.is_some();
         let Some(job) = self.begun.get_mut(name) else { return };
@@ -142,11 +153,11 @@ impl Jobs {
         let is_open = matches!(run, State::Queued | State::Running);
         self.begun.iter().map(move |(name, job)| {
             let shape = self.shape(name);
-            let (state, description) = match job.failed.first() {
-                _ if run == State::Succeeded || shape.commands == Some(job.succeeded.len()) => {
-                    (State::Succeeded, "succeeded".into())
-                }
-                Some(command) if !is_open || !shape.may_recover => (State::Failed, format!("`{command}` failed")),
+            let failed = job.failed.first().or(self.culprit.as_ref().filter(|step| job_of(step) == name));
+            let is_whole = failed.is_none() && shape.commands == Some(job.succeeded.len());
+            let (state, description) = match failed {
+                _ if run == State::Succeeded || is_whole => (State::Succeeded, "succeeded".into()),
+                Some(step) if !is_open || !shape.may_recover => (State::Failed, format!("`{step}` failed")),
                 _ if is_open => (State::Running, "running".into()),
                 _ => (State::Stopped, "the run ended before this job was known to be complete".into()),
             };

@@ -80,6 +80,36 @@ fn the_forge_ends_up_with_the_true_statuses_after_a_restart_an_outage_and_a_resu
 }
 
 #[test]
+fn a_job_whose_commands_succeed_is_not_green_if_another_of_its_steps_fails() {
+    let program = r#"
+        treatment main(gate: String) {
+            let count = to_int(sh('''test -e "$GATE.fail" || printf 1''', env: { GATE: gate }) | text())
+        }"#;
+    let mut team = Team::new(Flavour::GitHub, program, &format!("{NO_POLLS}\noptions = {{ keep-going = true }}"));
+    team.start(&[]);
+    team.service.write("a.fail", "");
+    let (commit, _) = team.push("main", &[]);
+    team.await_status(&commit, "web (main)", "failure");
+    team.await_status(&commit, "web (main) / count", "failure");
+
+    // Only one of the failures is named by the run's ending.
+    let program = r#"
+        treatment main() {
+            let one = verify()
+            let other = verify()
+        }
+        treatment verify() {
+            if (sh("printf low") | text()) == "low" { fail("too low") }
+        }"#;
+    let (commit, _) = team.push("main", &[(".ci/ci.flow", program)]);
+    team.await_status(&commit, "web (main)", "failure");
+    for job in ["one", "other"] {
+        let sent = team.forge().statuses[&(commit.clone(), format!("web (main) / {job}"))].clone();
+        assert!(sent.iter().all(|status| status["state"] != "success"), "{sent:?}");
+    }
+}
+
+#[test]
 fn a_push_supersedes_its_branchs_run_and_a_repeated_late_or_missing_hook_changes_nothing() {
     let mut team = Team::new(Flavour::GitHub, JOBS, NO_POLLS);
     team.start(&[]);
