@@ -124,12 +124,20 @@ impl<B: Backend> Server<B> {
                 mandate.gained().await;
             }
             let now = start.elapsed();
-            report_batch.drain(..).for_each(|report| self.scheduler.report(now, report));
+            report_batch.drain(..).for_each(|report| self.report(now, report));
             input_batch.drain(..).for_each(|input| self.handle(now, input));
             self.scheduler.tick(now);
             self.deliver(now);
             self.usage.send_replace(self.scheduler.usage());
         }
+    }
+
+    fn report(&mut self, now: Duration, report: Report) {
+        // It may only be cut off. The scheduler forgets that it was dormant, so it must call again.
+        if let Report::Gone { key } = &report {
+            self.at_desk.remove(key);
+        }
+        self.scheduler.report(now, report);
     }
 
     fn handle(&mut self, now: Duration, input: Input) {

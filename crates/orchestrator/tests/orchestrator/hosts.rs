@@ -1,4 +1,4 @@
-use crate::support::{HOST_TOKEN, Orchestrator, Process, Stage, TOKEN, assert_refused, parse, words};
+use crate::support::{HOST_TOKEN, Orchestrator, Process, Run, Stage, TOKEN, assert_refused, parse, words};
 use offshoot_fleet::Notice;
 use offshoot_graph::Needs;
 use offshoot_orchestrator::{Departure, HostOptions, run_host};
@@ -95,6 +95,28 @@ async fn engines_and_their_gpus_outlast_the_orchestrator_and_the_agent() {
     assert!(kept.ticket.scratch.exists());
     run.release(1);
     assert_eq!(stage.started(3).await.devices, "0");
+}
+
+#[tokio::test]
+async fn a_dormant_engine_gives_way_though_its_run_ended_while_its_host_was_away() {
+    let (stage, orchestrator) = (Stage::new(), Orchestrator::start(words("--reap-after 1h", &[])).await);
+    let host = join(&orchestrator, &stage, "--engines 1");
+    let mut ended = Run::with_dormancy(&orchestrator.url);
+    ended.start_eventually(1, Needs::default()).await;
+    let dormant = stage.started(1).await;
+    let badge = dormant.ticket.badge.clone().unwrap();
+    tokio::spawn(async move { badge.wait(1).await });
+    // Nothing tells when it has reported. If it does so late, the test only shows less.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+
+    drop(host);
+    ended.next_about(1).await;
+    ended.client.close().await;
+    let _host = join(&orchestrator, &stage, "--engines 1");
+    let mut next = orchestrator.run();
+    next.start_eventually(2, Needs::default()).await;
+    stage.started(2).await;
+    dormant.cleared_away().await;
 }
 
 #[tokio::test]

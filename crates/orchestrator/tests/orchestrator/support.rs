@@ -1,6 +1,6 @@
 use offshoot_fleet::{EngineId, Notice, Order, Priority};
 use offshoot_graph::Needs;
-use offshoot_orchestrator::{Client, Service, ServiceOptions, Ticket};
+use offshoot_orchestrator::{Client, RunNames, Service, ServiceOptions, Ticket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,11 +86,20 @@ impl Run {
     }
 
     pub fn with_grace(url: &str, token: &str, grace: Duration) -> Self {
+        Self::named(url, token, grace, "test".into())
+    }
+
+    /// Its engines get badges.
+    pub fn with_dormancy(url: &str) -> Self {
+        Self::named(url, TOKEN, Duration::from_secs(5), RunNames { id: "run".into(), .."test".into() })
+    }
+
+    fn named(url: &str, token: &str, grace: Duration, names: RunNames) -> Self {
         let (sender, notices) = mpsc::unbounded_channel();
         let on_notice = Arc::new(move |notice| _ = sender.send(notice));
         let runtime = tokio::runtime::Handle::current();
         Self {
-            client: Client::connect(&runtime, url, token, "test".into(), b"keys".into(), grace, on_notice).unwrap(),
+            client: Client::connect(&runtime, url, token, names, b"keys".into(), grace, on_notice).unwrap(),
             notices,
         }
     }
