@@ -54,6 +54,7 @@ impl Execution {
         let is_on_engine = matches!(placed.node.op, Op::Scope { place: Place::Engine(_), .. });
         Subgraph {
             urgency,
+            ranked_items: ranking::ranked_items(self, id),
             enlarged_memory: outgrowing::enlarged_memory(self, id),
             name: self.node_name(id),
             path: self.node_path(id),

@@ -125,7 +125,7 @@ impl Placement {
     pub(super) fn next_to_queue(&self, pool: &Pool) -> Option<HandOffId> {
         match pool.by_urgency() {
             Some(mut queue) => self.earliest_if_waiting(pool).or_else(|| queue.next()),
-            None => pool.waiting.first().map(|&(_, it)| it),
+            None => pool.waiting.iter().map(|&(_, it)| it).find(|&it| !self.awaits_held_item(pool, it)),
         }
     }
 

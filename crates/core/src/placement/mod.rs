@@ -19,6 +19,7 @@ mod members;
 mod moving;
 mod notice;
 mod overtaking;
+mod passing;
 mod pools;
 mod remains;
 mod reserves;
@@ -168,6 +169,7 @@ pub(crate) struct Placement {
     stop_at: Time,
     service: holders::Service,
     giving_way: giving_way::GivingWay,
+    first_held: passing::FirstHeld,
 }
 
 impl Placement {
@@ -206,6 +208,7 @@ impl Placement {
             stop_at: Time::MAX,
             service: holders::Service::Working,
             giving_way: Default::default(),
+            first_held: Default::default(),
         }
     }
 

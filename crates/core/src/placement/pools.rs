@@ -84,6 +84,8 @@ pub(super) struct Pool {
     waiting_by_path: BTreeSet<(Path, Vec<u64>, HandOffId)>,
     /// The same with the longest chain first, once one has had an estimate.
     waiting_by_chain: Option<BTreeSet<ByChain>>,
+    /// Whether it has given up that order. See [`super::passing`].
+    keeps_order: bool,
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those of both that wait for a dormant runner.
@@ -148,7 +150,7 @@ impl Pool {
 
     /// Has a hand-off wait for a slot, or no longer.
     pub(super) fn set_waiting(&mut self, id: HandOffId, Subgraph { items, path, urgency, .. }: &Subgraph, waits: bool) {
-        if urgency.is_some() {
+        if urgency.is_some() && !self.keeps_order {
             let unranked = self.waiting.iter().map(|(items, id)| (Reverse(u32::MAX), items.clone(), *id));
             self.waiting_by_chain.get_or_insert_with(|| unranked.collect());
         }
@@ -169,6 +171,10 @@ impl Pool {
     /// Those that wait for a slot, if that is their order.
     pub(super) fn by_urgency(&self) -> Option<impl Iterator<Item = HandOffId>> {
         Some(self.waiting_by_chain.as_ref()?.iter().map(|&(.., id)| id))
+    }
+
+    pub(super) fn keeps_order(&self) -> bool {
+        self.keeps_order
     }
 
     pub(super) fn fits(&self, member: &Member, needs: &Needs) -> bool {
@@ -215,6 +221,7 @@ impl Placement {
         let id = self.pools.insert(Pool {
             waiting_by_path: BTreeSet::new(),
             waiting_by_chain: None,
+            keeps_order: false,
             recalled: BTreeSet::new(),
             has_racers: false,
             claims: usage.claim.into_iter().collect(),
@@ -335,6 +342,7 @@ impl Placement {
     /// Lets go of the pools of an `each` that has no items left.
     pub fn release_pools(&mut self, each: u64) {
         self.drop_claims(each);
+        self.set_first_held(each, None);
         self.pools_of(each).into_iter().for_each(|pool| self.remove_pool(pool));
     }
 
@@ -464,11 +472,13 @@ impl Placement {
             pool.members_for(needs).next().is_some() || pool.wants.iter().any(|request| request.needs == *needs)
         };
         // A new engine goes to the user that it was asked for: a later one may be unable to finish without that.
-        let first = self.first_waiting(pool).and_then(|it| Some((it, pool.free_member(&self.hand_offs[it])?)));
+        let first = self.first_waiting(pool).filter(|&it| !self.awaits_held_item(pool, it));
+        let first = first.and_then(|it| Some((it, pool.free_member(&self.hand_offs[it])?)));
         if pool.usage.is_unordered && first.is_some_and(|(_, engine)| pool.members[&engine].used == 0) {
             return first;
         }
-        let mut items = pool.waiting.iter().take_while(is_provided_for);
+        let mut items =
+            pool.waiting.iter().filter(|(_, it)| !self.awaits_held_item(pool, *it)).take_while(is_provided_for);
         items.find_map(|&(_, hand_off)| Some((hand_off, pool.free_member(&self.hand_offs[hand_off])?)))
     }
 
@@ -677,6 +687,8 @@ impl Placement {
                 if self.hand_offs[latest].is_queued {
                     self.recall(latest);
                 } else if self.may_restart(latest) {
+                    let pool = &mut self.pools[id];
+                    pool.keeps_order |= pool.waiting_by_chain.take().is_some();
                     self.hand_offs[latest].move_reason = MoveReason::GaveWay;
                     self.requeue(latest);
                     break;

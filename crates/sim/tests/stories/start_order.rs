@@ -216,3 +216,26 @@ fn an_item_runs_on_the_free_engine_that_has_its_input() {
         assert!(near >= 6, "{near} of 8");
     });
 }
+
+/// The last four have more output than the spool takes, so they can't finish before their turn.
+#[test]
+fn items_that_passed_others_jam_a_pool_only_once() {
+    for width in [3, 6] {
+        let program = format!(
+            r#"random_bytes(3000, seed: 1) | chunks(100) | each(f => f.data | exec(["work-{{to_int(f.path)}}", "works_ms=100",
+                "prelude={{if to_int(f.path) > 25 {{ 100000 }} else {{ 10 }}}}"]) on pool(size: 3),
+                width: {width}, weight: f => if to_int(f.path) > 25 {{ 100 }} else {{ 1 }}) | write("data")"#
+        );
+        let story = story(&program).with(|it| {
+            (it.weather.spool_bytes, it.settings.limits.page_bytes) = (Some(20_000), 1000);
+            (it.settings.limits.chunk_bytes_max, it.settings.limits.window_bytes_max) = (500, 1000);
+            it.settings.limits.buffer_bytes = 20_000;
+        });
+        story.tell(|run| {
+            run.until(|run| !run.outcomes().is_empty());
+            assert_eq!(run.outcomes()[0].status, offshoot_core::Status::Succeeded);
+            assert_eq!(run.most_starts(), 2);
+            assert!(run.now().as_secs() < 20);
+        });
+    }
+}

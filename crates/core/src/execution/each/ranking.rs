@@ -275,6 +275,15 @@ fn awaits_more_items(execution: &mut Execution, id: NodeId) -> bool {
 
 /// Gives the free places to held items.
 pub(super) fn release_items(execution: &mut Execution, id: NodeId) {
+    fill_places(execution, id);
+    let each = execution.each(id);
+    if let Some(ranking) = &each.ranking {
+        let first = ranking.held.first().copied().filter(|&first| first < each.end());
+        execution.placement.set_first_held(pool_owner(id), first);
+    }
+}
+
+fn fill_places(execution: &mut Execution, id: NodeId) {
     while execution.each(id).held_items() > 0 && !execution.waits_for_events(id) {
         let mut beyond_width = execution.placement.returning_items(pool_owner(id)) as u64;
         if ranking_of(execution, id).is_some_and(|it| it.has_files && it.on_the_way.is_empty()) {
@@ -325,7 +334,8 @@ pub(super) fn take_next(execution: &mut Execution, id: NodeId, first: u64) -> u6
     let ranking = each
         .ranking
         .as_ref()
-        .filter(|ranking| ranking.measure.is_some() && ranking.forfeits == 0 && first != each.front);
+        .filter(|ranking| ranking.measure.is_some() && ranking.forfeits == 0 && first != each.front)
+        .filter(|_| !execution.placement.keeps_order());
     let is_piling_up =
         || execution.streams.is_half_full() || execution.budget.is_crowded_with_results() || execution.is_held_back(id);
     let chosen = ranking.filter(|_| !is_piling_up()).and_then(|ranking| {
@@ -374,6 +384,10 @@ fn rankings_around(execution: &Execution, id: NodeId) -> Vec<(NodeId, u64)> {
             _ => None,
         });
     items.filter(|&(each, _)| ranking_of(execution, each).is_some()).collect()
+}
+
+pub(in crate::execution) fn ranked_items(execution: &Execution, id: NodeId) -> Vec<(u64, u64)> {
+    rankings_around(execution, id).into_iter().map(|(each, number)| (pool_owner(each), number)).collect()
 }
 
 /// For a scope that is being handed off: that of the outermost item which has one. None comes before any other.
