@@ -83,6 +83,14 @@ pub fn identity_in(root: &Root, path: &Path, metadata: &Metadata) -> u64 {
     if is_uploaded { restorable_identity(metadata) } else { identity(&root.relinked, metadata) }
 }
 
+/// Opening a pipe that has taken the file's place would wait for ever.
+fn open_plain(path: &Path) -> Result<File> {
+    if !fs::metadata(path).cant("read", path)?.is_file() {
+        return changed(path.display());
+    }
+    File::open(path).cant("read", path)
+}
+
 /// A file that gives only bytes of the version with one identity.
 pub struct OpenFile {
     path: PathBuf,
@@ -99,7 +107,7 @@ pub struct OpenFile {
 
 impl OpenFile {
     pub fn open(root: &Root, path: &Path, identity: u64) -> Result<Self> {
-        let (file, relinked) = (File::open(path).cant("read", path)?, root.relinked.clone());
+        let (file, relinked) = (open_plain(path)?, root.relinked.clone());
         let metadata = file.metadata().cant("read", path)?;
         let (exact_identity, len) = (self::identity(&relinked, &metadata), metadata.len());
         let content = if root.uploaded.get().is_some() && restorable_identity(&metadata) == identity {
@@ -149,7 +157,7 @@ impl OpenFile {
         let length = self.len.saturating_sub(offset).min(room.min(READ_BYTES_MAX) as u64) as usize;
         let file = match &self.file {
             Some(held) => held,
-            None => &File::open(&self.path).cant("read", &self.path)?,
+            None => &open_plain(&self.path)?,
         };
         loop {
             let data = read_at(file, offset, length).cant("read", &self.path)?;

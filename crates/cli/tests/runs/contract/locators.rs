@@ -262,3 +262,18 @@ fn a_large_file_starts_before_its_turn_and_keeps_its_place_in_the_result() {
         assert_same(&folder.read("out"), &all);
     }
 }
+
+#[test]
+fn a_local_file_that_is_changed_or_replaced_after_its_listing_fails_the_run() {
+    for change in ["echo more >> 40", "rm 40; mkfifo 40"] {
+        let folder = Folder::new();
+        (0..=40).for_each(|n| _ = folder.input(&format!("in/{n:02}"), 300_000));
+        let each = r#"each(f => f.data | sh("hold it >&2; cat"), width: 2)"#;
+        let mut run = folder.start_body(&format!(r#"read_files("in/*") | {each} | write("out")"#), "--no-cache");
+        run.until_held("it", 2);
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", change]).current_dir(folder.path("in")).status().unwrap().success());
+        folder.release("it");
+        run.ends("failed").assert_says("40` has changed since the run first read it");
+    }
+}
