@@ -32,7 +32,7 @@ A lease now needs a store that takes writes: one that can only be read for a lea
 left of the root's own. And a root whose questions went unanswered took a save that had begun *before* them for proof of the later time. Both were
 found by reading, and are closed.
 
-**Left to the timer:** a root that alone is frozen, a host that still reaches the bucket but no replica, a `resume` by hand, a root that
+**Left to the timer:** a program with [commands on the root](bugs/silence-overlaps-roots-command.md), a root that alone is frozen, a host that still reaches the bucket but no replica, a `resume` by hand, a root that
 died while it still waited, replicas that have all restarted since the loss, leases under a second or over an hour, and systems other than Linux.
 
 ## Figures

@@ -10,6 +10,7 @@ pub mod failure_key;
 pub mod folder;
 pub mod group;
 pub mod identity;
+mod local_commands;
 mod options;
 mod outcome;
 pub mod project;
@@ -26,6 +27,7 @@ pub mod term;
 
 pub use briefing::{Briefing, KeptTurn};
 pub use error::Error;
+pub use local_commands::local_command;
 pub use offshoot_custody::{Cause, Refusal};
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
 pub use outcome::{Ending, cause_of, is_interrupted};

@@ -1,10 +1,10 @@
 //! What the operator lets any run do.
 
 use crate::{Error, Result};
-use offshoot_graph::{Op, Place, Program};
+use offshoot_graph::Program;
 use offshoot_lang::{parse_duration, parse_size};
-use offshoot_run::{GivenOptions, Options};
-use std::collections::{BTreeMap, BTreeSet};
+use offshoot_run::{GivenOptions, Options, local_command};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Policy")]
@@ -52,6 +52,7 @@ impl Policy {
             }
         }
         let refuse = |why| Err(Error::Invalid(format!("this service has --no-local-commands, so {why}")));
+        // The root refuses those too, but only once it has come to them.
         match local_command(program) {
             _ if !self.no_local_commands => Ok(()),
             _ if self.completed(options.clone()).get("single").is_some_and(|it| it == "true") => {
@@ -76,24 +77,4 @@ impl Policy {
         }
         options
     }
-}
-
-/// The name of one that would run on the root. The root refuses those too, but only once it has come to them.
-fn local_command(program: &Program) -> Option<String> {
-    let entries = program.finally.into_iter().chain([program.main]).map(|id| (id, String::new()));
-    let (mut unseen, mut seen) = (Vec::from_iter(entries), BTreeSet::new());
-    while let Some((id, start)) = unseen.pop() {
-        for node in program.graphs[id as usize].nodes.iter() {
-            let bodies = match node.op {
-                Op::Command(_) => return Some(format!("{start}{}", node.label)),
-                Op::Scope { place: Place::Engine(_) | Place::Pool { .. }, .. } => Vec::new(),
-                Op::Scope { body, .. } | Op::Each { body, .. } => vec![body],
-                Op::If { then, otherwise, .. } => vec![then, otherwise],
-                _ => Vec::new(),
-            };
-            let start = || if node.label.is_empty() { start.clone() } else { format!("{start}{}/", node.label) };
-            unseen.extend(bodies.into_iter().filter(|&body| seen.insert(body)).map(|body| (body, start())));
-        }
-    }
-    None
 }

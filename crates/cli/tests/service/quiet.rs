@@ -37,16 +37,28 @@ fn events(service: &Service, id: &str, name: &str, count: usize) -> Vec<Value> {
 
 /// A root that counts a lease from its own start holds its commands for that long, less a moment before its first event.
 pub fn expect_one_lease_for(service: &Service, fault: impl FnOnce(&str)) {
+    assert!(leases_held(service, &ALONE.replace("} on engine()", "}"), fault) < 0.9, "the silence was paid for twice");
+}
+
+/// `fault` must keep the next root away for most of a lease, so that one which counts the silence has little left.
+pub fn expect_own_commands_to_be_outwaited(service: &Service, fault: impl FnOnce(&str)) {
+    let on_root = ALONE.replace("freeze: false) on engine()", r#"after: [sh("true") on engine()])"#);
+    assert!(leases_held(service, &on_root.replace("} on engine()", "}"), fault) > 0.5, "the silence was counted");
+}
+
+/// From the second root's start to its first command.
+fn leases_held(service: &Service, program: &str, fault: impl FnOnce(&str)) -> f64 {
     const LEASE_SECONDS: f64 = 12.0;
-    let id = submit_alone(service, &ALONE.replace("} on engine()", "}"), &format!("{LEASE_SECONDS}s"));
+    let id = submit_alone(service, program, &format!("{LEASE_SECONDS}s"));
     events(service, &id, "command_started", 1);
     fault(&id);
     service.await_starts("a", 2);
     service.release("a");
     service.expect(&id, "succeeded");
-    let [root, command] =
-        ["root_started", "command_started"].map(|name| events(service, &id, name, 2)[1]["time"].as_f64());
-    assert!(command.unwrap() - root.unwrap() < 0.9 * LEASE_SECONDS, "the silence was paid for twice");
+    let time = |event: &Value| event["time"].as_f64().unwrap();
+    let root = time(&events(service, &id, "root_started", 2)[1]);
+    let later = || events(service, &id, "command_started", 1).iter().map(time).find(|&at| at > root);
+    (eventually("the second root's command", later) - root) / LEASE_SECONDS
 }
 
 pub fn expect_second_attempt_after(service: &Service, fault: impl FnOnce(&str)) {

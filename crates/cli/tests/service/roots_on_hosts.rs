@@ -75,12 +75,25 @@ fn a_root_that_is_killed_on_a_host_costs_no_lease() {
 #[cfg(target_os = "linux")]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn the_silence_of_a_lost_host_counts_towards_its_engines_lease() {
+    lose_host_in(0, |service, fault| crate::quiet::expect_one_lease_for(service, fault));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_silence_of_a_lost_host_does_not_count_if_its_root_had_commands() {
+    lose_host_in(9, |service, fault| crate::quiet::expect_own_commands_to_be_outwaited(service, fault));
+}
+
+#[cfg(target_os = "linux")]
+fn lose_host_in(silent_seconds: u64, story: impl Fn(&Service, &mut dyn FnMut(&str))) {
     with_shared(|shared| {
         let fleet = Fleet::start(&shared, &[]);
         let (lost, mut heir) = (fleet.host("one", &[]), None);
-        crate::quiet::expect_one_lease_for(&fleet.replica, |id| {
+        story(&fleet.replica, &mut |id| {
             offshoot_os::kill_process(lost.0.id()).unwrap();
             fleet.kill_root("one", id);
+            std::thread::sleep(std::time::Duration::from_secs(silent_seconds));
             heir = Some(fleet.host("two", &[]));
         });
     });

@@ -203,6 +203,8 @@ impl Live {
         let may_be_resumed = launch.is_served && launch.ended.is_none();
         let interruption = Interruption::new(may_be_resumed.then(|| root.place.clone()), root.reception.clone());
         let cancelled = root.reception.is_cancelled().then(|| Outcome::new(Status::Cancelled, "the run was cancelled"));
+        // The root's own commands can outlast its last pulse by more than a lease.
+        let machine = lookout.machine().filter(|_| offshoot_run::local_command(&program).is_none());
         let run = Run {
             program,
             arguments,
@@ -215,7 +217,7 @@ impl Live {
                 incarnation: root.store.incarnation(),
                 name,
                 exited: launch.exited_roots,
-                machine: lookout.machine(),
+                machine,
             }),
         };
         let mut core = Engine::root(setup, run, offshoot_os::now())?;

@@ -4,6 +4,7 @@ mod completions;
 mod git;
 mod http2;
 mod kept_objects;
+mod leases;
 mod listings;
 mod memory;
 mod mounted;
