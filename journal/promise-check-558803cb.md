@@ -38,4 +38,4 @@ waited for starts again. They then ran again too.
 
 ## Not covered
 
-Promise 4, a service, buckets, `live`, the cache, `--reuse`, cgroup v2, streams of gigabytes, and the rate of settling beyond 20 engines. Whether a holder's second copy or a reader's cache saved a run. Commits after this one.
+Promise 4, a service, buckets, `live`, the cache, `--reuse`, cgroup v2, streams of gigabytes, and the rate of settling beyond 20 engines. Whether a holder's second copy or a reader's cache saved a run. Commits after this one, but for 34 more runs of a debug build of b641accf, which held.
