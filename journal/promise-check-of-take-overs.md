@@ -11,7 +11,7 @@ of them a restore, and found nothing broken.
 
 | Promise | Result |
 |---|---|
-| Attempts at a command on an engine never overlap, but for a moment when its own machine wakes | Held |
+| Attempts at a command on an engine never overlap, but for a moment when its own machine wakes | Held in the record. A store that kept one answer back then [broke it](bugs/unanswered-save-hides-fence.md), which is mended |
 | The same for a command on the root | **Broken** in two ways: [one came with pulses](bugs/silence-overlaps-roots-command.md), and is mended, and [one is older](bugs/replaced-roots-command-overlaps.md) |
 | A `once` command never repeats, and none starts before its approval | Held in 223 runs. 8 failed by name, as they may |
 | An accepted run ends, and its `stdout` is whole | Held |

@@ -365,7 +365,13 @@ impl Mirror {
         let ask = async || {
             let is_ours = loop {
                 let next = self.next.load(SeqCst);
-                if self.has_written(next).await? != Some(false) && self.is_own(next - 1).await? {
+                // A save may be there before its answer, and a fence after it.
+                let (mut last, mut following) = (next - 1, self.has_written(next).await?);
+                while following == Some(true) {
+                    last += 1;
+                    following = self.has_written(last + 1).await?;
+                }
+                if following.is_none() && self.is_own(last).await? {
                     break true;
                 }
                 // A save may have removed that object meanwhile.

@@ -4,67 +4,97 @@ use super::stores::{Bucket, assert_exits, offshoot, start_store};
 use super::{reply, serve_bodies};
 use crate::support::processes::Signal;
 use crate::support::*;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// A root asks this often in a lease before it gives up.
 const QUESTIONS: usize = 3;
 
-/// Once it is set, a root's looks for a fence get no answer.
-#[derive(Default)]
+/// Once it is set, the store does what a root asks, but keeps some of its answers.
 struct Deafness {
+    /// By the request's head and the answer's status.
+    keeps: fn(&str, &str) -> bool,
     is_set: AtomicBool,
-    questions: AtomicUsize,
+    kept: AtomicUsize,
 }
 
 impl Deafness {
+    fn new(keeps: fn(&str, &str) -> bool) -> Arc<Self> {
+        Arc::new(Self { keeps, is_set: false.into(), kept: 0.into() })
+    }
+
     fn start_root(self: &Arc<Self>, folder: &Folder, bucket: &Arc<Mutex<Bucket>>, options: &str) -> Child {
         let (deafness, bucket) = (self.clone(), bucket.clone());
         let store = serve_bodies(move |_, request, body, socket| {
-            if deafness.is_set.load(SeqCst) && request.starts_with("GET /test/state/record/") {
-                deafness.questions.fetch_add(1, SeqCst);
-                return std::io::copy(socket, &mut std::io::sink()).map(drop);
-            }
             if !request.contains("\nhost: ") {
                 return Ok(());
             }
             let (status, body) = bucket.lock().unwrap().answer(request, body);
+            if deafness.is_set.load(SeqCst) && request.contains("/state/record/") && (deafness.keeps)(request, &status)
+            {
+                deafness.kept.fetch_add(1, SeqCst);
+                return std::io::copy(socket, &mut std::io::sink()).map(drop);
+            }
             reply(socket, &format!("{status}\r\netag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT"), &body)
         });
         let line = format!("run p.flow --state s3://test/state {options}");
         offshoot(folder, &store, &line).stdout(Stdio::null()).spawn().unwrap()
     }
 
-    fn await_questions(&self, count: usize) {
-        wait_until("the root has asked", || self.questions.load(SeqCst) >= count);
+    fn await_kept(&self, count: usize) {
+        wait_until("the root lacks answers", || self.kept.load(SeqCst) >= count);
     }
+}
+
+/// A second attempt fails if the first is still there.
+const ALONE: &str = r#"sh('''
+    exec 9> "$LC_TEST_FOLDER/lock"; flock -n 9
+    [ "$(tally start)" = 1 ] || exit 0
+    trap 'hold grace' TERM; hold work || :''', freeze: false) on engine()"#;
+
+fn successor(folder: &Folder, bucket: &Arc<Mutex<Bucket>>) -> Command {
+    let store = start_store(bucket, |bucket, request, body| Some(bucket.answer(request, body)));
+    let mut successor = offshoot(folder, &store, "resume s3://test/state --events later-events");
+    successor.env(offshoot_storage::LOCAL_STATE_VARIABLE, folder.path("copies"));
+    successor
 }
 
 #[test]
 fn a_drained_command_is_gone_before_a_successor_starts_it_again() {
-    let (folder, bucket, deafness) = (Folder::new(), Arc::default(), Arc::<Deafness>::default());
-    let script = r#"
-        exec 9> "$LC_TEST_FOLDER/lock"; flock -n 9
-        [ "$(tally start)" = 1 ] || exit 0
-        trap 'hold grace' TERM; hold work || :"#;
-    folder.write("p.flow", format!("treatment main() {{ sh('''{script}''', freeze: false) on engine() }}"));
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|request, _| request.starts_with("GET"));
+    folder.write("p.flow", format!("treatment main() {{ {ALONE} }}"));
     let mut first = deafness.start_root(&folder, &bucket, "--lease 8s --grace 1h --events events");
     wait_until("the command runs", || folder.tally("work") == 1);
     folder.signal(engine_pid(&folder), Signal::TERM);
     wait_until("it is in its grace", || folder.tally("grace") == 1);
 
     deafness.is_set.store(true, SeqCst);
-    deafness.await_questions(1);
-    let store = start_store(&bucket, |bucket, request, body| Some(bucket.answer(request, body)));
-    let mut successor = offshoot(&folder, &store, "resume s3://test/state --events later-events");
-    successor.env(offshoot_storage::LOCAL_STATE_VARIABLE, folder.path("copies"));
+    deafness.await_kept(1);
+    let mut successor = successor(&folder, &bucket);
     std::thread::scope(|scope| {
         scope.spawn(|| assert_exits(&mut successor, 0));
         // A root that ends would take its engine with it.
-        deafness.await_questions(QUESTIONS);
+        deafness.await_kept(QUESTIONS);
         folder.signal(first.id(), Signal::STOP);
     });
+    first.kill().and_then(|()| first.wait()).unwrap();
+    assert_eq!(folder.tally("start"), 2);
+}
+
+#[test]
+fn a_fence_is_found_behind_a_save_that_has_had_no_answer() {
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|request, _| request.starts_with("PUT"));
+    folder.write("p.flow", format!("treatment main() {{ {ALONE}\nsh(\"hold save; echo saved\") | stdout() }}"));
+    let mut first = deafness.start_root(&folder, &bucket, "--lease 8s");
+    wait_until("the command runs", || folder.tally("work") == 1);
+    deafness.is_set.store(true, SeqCst);
+    folder.release("save");
+    deafness.await_kept(1);
+    assert_exits(&mut successor(&folder, &bucket), 0);
     first.kill().and_then(|()| first.wait()).unwrap();
     assert_eq!(folder.tally("start"), 2);
 }
@@ -77,4 +107,28 @@ fn engine_pid(folder: &Folder) -> u32 {
     };
     wait_until("an engine has started", || pid().is_some());
     pid().unwrap() as u32
+}
+
+/// Such a save may have begun before a successor's fence.
+#[test]
+fn a_save_that_ends_while_questions_go_unanswered_renews_no_lease() {
+    const LEASE: Duration = Duration::from_secs(4);
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|_, status| status.starts_with("404"));
+    folder.write(
+        "p.flow",
+        r#"treatment main() {
+            range(100000) | each(n => sh("sleep 0.1; echo tick"), width: 1) | stdout()
+            sh("tally late", after: [sh("hold gate")]) on engine()
+        }"#,
+    );
+    let mut root = deafness.start_root(&folder, &bucket, &format!("--lease {LEASE:?} --attempts 1000"));
+    wait_until("the run has begun", || folder.tally("gate") == 1);
+    deafness.is_set.store(true, SeqCst);
+    // By then its last lease is over. Any renewal would come in the next.
+    std::thread::sleep(LEASE);
+    folder.release("gate");
+    std::thread::sleep(LEASE);
+    root.kill().and_then(|()| root.wait()).unwrap();
+    assert_eq!(folder.tally("late"), 0);
 }
