@@ -75,12 +75,25 @@ fn a_root_that_is_killed_on_a_host_costs_no_lease() {
 #[cfg(target_os = "linux")]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn the_silence_of_a_lost_host_counts_towards_its_engines_lease() {
+    lose_host_in(0, |service, fault| crate::quiet::expect_one_lease_for(service, fault));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_silence_of_a_lost_host_does_not_count_if_its_root_had_commands() {
+    lose_host_in(9, |service, fault| crate::quiet::expect_own_commands_to_be_outwaited(service, fault));
+}
+
+#[cfg(target_os = "linux")]
+fn lose_host_in(silent_seconds: u64, story: impl Fn(&Service, &mut dyn FnMut(&str))) {
     with_shared(|shared| {
         let fleet = Fleet::start(&shared, &[]);
         let (lost, mut heir) = (fleet.host("one", &[]), None);
-        crate::quiet::expect_one_lease_for(&fleet.replica, |id| {
+        story(&fleet.replica, &mut |id| {
             offshoot_os::kill_process(lost.0.id()).unwrap();
             fleet.kill_root("one", id);
+            std::thread::sleep(std::time::Duration::from_secs(silent_seconds));
             heir = Some(fleet.host("two", &[]));
         });
     });
@@ -223,5 +236,29 @@ fn a_roots_own_commands_see_what_its_host_passes_on() {
             Process(fleet.host_command("a", "1").arg("--pass-env=REGION").env("REGION", "east").spawn().unwrap());
         fleet.replica.write("p.flow", r#"treatment main() { sh("echo $REGION") | stdout() }"#);
         assert_eq!(fleet.replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0).0, "east\n");
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_goes_on_a_spot_host_only_if_no_steady_one_takes_it() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let replica = &fleet.replica;
+        let keyless =
+            Process(fleet.host_command("keyless", "1000").env("AWS_SECRET_ACCESS_KEY", "wrong").spawn().unwrap());
+        let first = fleet.submit("first", "100s");
+        fleet.await_log("\"keyless\" can't start the root");
+        let _spot = Process(fleet.host_command("spot", "1000").arg("--tags=spot").spawn().unwrap());
+        expect_success(replica, &first, (replica, "first"), 1);
+        drop(keyless);
+
+        let _steady = Process(fleet.host_command("steady", "2").arg("--tags=joined").spawn().unwrap());
+        replica.write("p.flow", r#"treatment main() { sh("true") on engine(tags: ["joined"]) }"#);
+        replica.command(&["submit", "--wait", "p.flow", "--upload=p.flow"], 0);
+        let second = fleet.submit("second", "100s");
+        replica.await_starts("second", 1);
+        assert!(fleet.stays("steady").iter().any(|stay| stay.join("runs").join(&second).exists()));
+        expect_success(replica, &second, (replica, "second"), 1);
     });
 }
