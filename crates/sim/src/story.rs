@@ -52,6 +52,11 @@ impl Story {
         Self { options: Options { dormancy: true, ..self.options }, ..self }
     }
 
+    /// Its root may park while other runs hold every place.
+    pub fn among_crowds(self) -> Self {
+        Self { options: Options { meets_crowds: true, ..self.options }, ..self }
+    }
+
     /// Says which commands wait for which, so that no start passes which a kill hasn't called for.
     pub fn with_waits(self, waits_for: WaitsFor) -> Self {
         Self { waits_for: Some(waits_for), ..self }

@@ -85,7 +85,12 @@ impl World<'_> {
         };
         let comeback = self.parking.comeback.take();
         self.launch(self.root, |setup, now| {
-            Engine::root(setup, run, now).map(|mut root| (root.allow_parking(comeback), root).1)
+            let mut root = Engine::root(setup, run, now)?;
+            // As with real roots, only one that something will call back may park.
+            if scenario.is_served || scenario.meets_crowds {
+                root.allow_parking(comeback);
+            }
+            Ok(root)
         })?;
         self.tell_of_silence();
         Ok(())

@@ -1,7 +1,11 @@
 //! A run whose turn for an engine is far off waits without a root.
 
-use crate::story;
 use offshoot_core::{Status, Time};
+use offshoot_sim::Story;
+
+fn story(program: &str) -> Story {
+    crate::story(program).among_crowds()
+}
 
 #[test]
 fn a_run_is_parked_once_for_its_first_engine_and_the_next_root_waits_out_no_lease() {

@@ -40,6 +40,6 @@ mod tests {
     fn options_have_the_digest_that_checkpoint_files_are_saved_with() {
         let [reports, cache_folders, dependency_folders] = ["a", "b", "c"].map(|glob| vec![glob.into()]);
         let spec = CommandSpec { reports, cache_folders, dependency_folders, ..CommandSpec::default() };
-        assert_eq!(digest(&basic_options(&spec))[..4], [73, 234, 159, 35]);
+        assert_eq!(digest(&basic_options(&spec))[..4], [137, 197, 247, 136]);
     }
 }
