@@ -86,3 +86,22 @@ where 13 did. The hosts write three times the data to their disks in those secon
 
 **With a loss, the data went through the root again.** The lost builds were made again at once. But no pack had anything to read before the earliest of them, so the other engines stood idle for 10 s, and
 the pool let 55 of them go. Those moved their output to the root, at 150 MB/s, and the packs waited for that. Engines that hold output now stay while steps of their pool wait for their inputs.
+
+That run then stalled in another way, which 3291e3fe does too: [readers ran one at a time](bugs/early-reader-waits-for-its-filter.md), and it was stopped after 260 s. On one machine, with 16 slots and one
+kill, 3 of 4 runs of 3291e3fe were unfinished after 45 s, and 3 of 3 now take 18.
+
+| With both mended | Time, limit | Phase | Half, 90%, all done | Computing | Waiting for files, in a slot | Thrown away | Taking in output | Between items | Nothing to do |
+|---|---|---|---|---:|---:|---:|---:|---:|---:|
+| A host cut off at 22 s | 92, 32 | Build | 27, 49, 63 | 47% | 26% | 14% | 4% | 9% | |
+| | | Pack | 78, 83, 91 | 24% | 40% | 9% | 1% | 10% | 16% |
+
+The root carried only the outputs. But these machines were faster, so it is 2.9 times the limit, as it was at first. 92 attempts were thrown away, which includes packs that had only waited for their files.
+
+## What stands in the way
+
+| Gap | Measurement | Idea |
+|---|---|---|
+| A loss | The lease takes 8 to 10 s, and a lost build then takes up to 18 s again. Two more builds began only 12 and 16 s after the loss was known, which wasn't traced | Trace those. Start a second attempt when a host falls silent |
+| The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build. That is about 50 s, for a limit of 35 | The program can't say which builds a pack needs, except as a linked `each` |
+| A first run's order | The tail of the builds is 15 s, against 2 | `weight`, where the user knows |
+| Many small items | 60 µs on the root for each pair of a file and a `filter`, a third of it in storing checkpoints. The run of 11,200 commands wasn't repeated | Deal files out by their key |

@@ -67,6 +67,7 @@ const MOST: i64 = i64::MAX;
 #[test]
 fn every_function_gives_what_it_says() {
     let examples = examples! {
+        Identity("cloud") => "identity:cloud";
         Len("é") => 2; Len([1, 2]) => 2; IsEmpty("") => true; IsEmpty([0]) => false;
         Contains("a DEBUG b", "DEBUG") => true; Contains("", "") => true; Contains(["ab"], "a") => false;
         Contains(["b", "a"], "a") => true; Find("abab", "b") => [1]; Find([1, 2], 3) => [];
