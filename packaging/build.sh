@@ -28,7 +28,7 @@ lay_out() {
     "$binary" completions bash > "$share/bash-completion/completions/offshoot"
     "$binary" completions zsh > "$share/zsh/$2/_offshoot"
     "$binary" completions fish > "$share/fish/vendor_completions.d/offshoot.fish"
-    git -C "$repository" ls-files -z README.md CHANGELOG.md KNOWN-ISSUES.md 'LICENSE-*' docs examples |
+    git -C "$repository" ls-files -z README.md CHANGELOG.md changelog KNOWN-ISSUES.md 'LICENSE-*' docs examples |
         tar -C "$repository" --null --files-from - -c | tar -C "$share/doc/offshoot" --no-same-permissions -x
 }
 
