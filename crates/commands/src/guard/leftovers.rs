@@ -48,6 +48,9 @@ impl Leftovers {
         for it in survivors {
             if it.name == READER_NAME || it.is_in_session && !it.reads.is_empty() || self.spared.contains(&it.parent) {
                 self.spared.insert(it.pid);
+            } else if !it.is_in_session && it.reads.is_empty() {
+                // A daemon has its shell's session and input until it has started.
+                self.spared.remove(&it.pid);
             }
         }
         self.is_settled |= now.saturating_sub(self.exited_at) >= SETTLING_MAX.min(self.grace)
@@ -105,6 +108,17 @@ mod tests {
         let survivors =
             [idle(1, &[7], &[8]), Survivor { parent: 1, ..idle(3, &[], &[]) }, idle(4, &[], &[]), idle(2, &[8], &[])];
         assert_eq!(verdicts(&survivors, [0, 4999, 5000]), [Wait(vec![4]), Wait(vec![4]), cut_off("p2")]);
+    }
+
+    #[test]
+    fn only_one_that_both_leaves_the_session_and_drops_its_pipe_stops_being_a_reader() {
+        for (is_in_session, reads, verdict) in
+            [(true, &[][..], Wait(vec![])), (false, &[7], Wait(vec![])), (false, &[], Over)]
+        {
+            let mut leftovers = Leftovers::new(Duration::ZERO, GRACE);
+            assert_eq!(leftovers.judge(Duration::ZERO, &[idle(1, &[7], &[])]), Wait(vec![]));
+            assert_eq!(leftovers.judge(Duration::ZERO, &[Survivor { is_in_session, ..idle(1, reads, &[]) }]), verdict);
+        }
     }
 
     #[test]

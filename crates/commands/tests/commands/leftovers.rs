@@ -36,6 +36,12 @@ fn a_reader_that_outlasts_the_grace_period_fails_the_command() {
     assert_eq!(bench.run(script("seq 10 > >(sleep 300); exit 3"), vec![]).0, Rejected(3));
 }
 
+#[test]
+fn a_daemon_that_is_slow_to_drop_a_pipe_and_leave_the_session_is_no_reader() {
+    let text = "true | ({ sleep 1; exec setsid sleep 600 < /dev/null; } <&0 > /dev/null &)";
+    assert_eq!(Bench::with_grace(PATIENCE / 2).run(exec(&["bash", "-c", text]), vec![]).0, Accepted(0));
+}
+
 fn keeping(text: &str) -> CommandSpec {
     CommandSpec { keep: vec!["o".into()], read: [true, false, true], ..script(&format!("mkdir o; {text}")) }
 }

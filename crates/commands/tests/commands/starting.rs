@@ -142,14 +142,13 @@ fn a_script_is_strict_and_has_no_pipe_for_a_missing_input() {
     for script in [
         "yes | tee >(head -1 > /dev/null) | tail -1 > /dev/null",
         "cat <(sh -c 'kill $$')",
-        "echo > >(cat > /dev/null; exec setsid sleep 600 >&2)",
+        "echo > >(cat > /dev/null; exec setsid sleep 600 < /dev/null >&2)",
         "test -p /dev/stdin",
     ] {
-        let bench =
-            || Bench::with(&std::env::temp_dir(), std::time::Duration::from_secs(3), this_binary("support::guard"));
         let plain = format!("true | ({script})");
-        assert_eq!(bench().run(exec(&["bash", "-c", &plain]), vec![]).0, Accepted(0), "{script}");
-        let outcome = bench().run(CommandSpec { scripts: vec![0], ..exec(&[script]) }, vec![]).0;
+        assert_eq!(Bench::new().run(exec(&["bash", "-c", &plain]), vec![]).0, Accepted(0), "{script}");
+        let bench = Bench::with_grace(std::time::Duration::from_secs(3));
+        let outcome = bench.run(CommandSpec { scripts: vec![0], ..exec(&[script]) }, vec![]).0;
         assert_ne!(outcome, Accepted(0), "{script}");
     }
 }
