@@ -232,13 +232,13 @@ fn a_busy_tree_8_levels_deep_loses_no_engine() {
     check_busy_tree(&Folder::new());
 }
 
-/// Keeps stopping a process for 0.5 s on average, as a machine does whose processors are taken away.
-fn stutter(folder: &Path, pid: u32, seconds: f64) {
-    let (mut dice, end) = (fastrand::Rng::with_seed(pid.into()), now() + seconds);
+/// For three leases, keeps stopping a process for an eighth of one on average, as a machine does whose processors are taken away.
+fn stutter(folder: &Path, pid: u32, lease_seconds: f64) {
+    let (mut dice, end) = (fastrand::Rng::with_seed(pid.into()), now() + 3.0 * lease_seconds);
     while now() < end && signal(pid, folder, Signal::STOP) {
-        keep_up_for(0.25 + 0.5 * dice.f64());
+        keep_up_for(lease_seconds / 8.0 * (0.5 + dice.f64()));
         signal(pid, folder, Signal::CONT);
-        keep_up_for(0.04);
+        keep_up_for(lease_seconds / 100.0);
         wait_until("it had had a processor", || !is_runnable(pid));
     }
 }
@@ -246,16 +246,18 @@ fn stutter(folder: &Path, pid: u32, seconds: f64) {
 #[test]
 fn short_stops_of_every_engine_lose_none_of_16_levels() {
     const DEPTH: u32 = 16;
+    /// At worst the stops leave a sixteenth of it, which must cover the machine's own stalls.
+    const LEASE: f64 = 24.0;
     let folder = Folder::new();
     let text = r#"
         treatment descend(depth: Int) -> Stream<Byte> {
             if depth == 1 { sh("hold go; echo done", freeze: false) } else { descend(depth - 1) on engine() }
         }
         treatment main(depth: Int) { descend(depth) on engine() | write("out") }"#;
-    let mut run = folder.start(text, &format!("depth={DEPTH} --lease 4s"));
+    let mut run = folder.start(text, &format!("depth={DEPTH} --lease {LEASE}s"));
     run.until_held("go", 1);
     let (path, pids) = (folder.root(), Vec::from_iter((1..=DEPTH).map(|depth| run.engine_at(depth).pid)));
-    std::thread::scope(|scope| pids.into_iter().for_each(|pid| _ = scope.spawn(move || stutter(path, pid, 12.0))));
+    std::thread::scope(|scope| pids.into_iter().for_each(|pid| _ = scope.spawn(move || stutter(path, pid, LEASE))));
     folder.release("go");
     run.succeeds().assert_nothing_restarted();
     assert_eq!((folder.tally("go"), &*folder.text("out")), (1, "done\n"));
