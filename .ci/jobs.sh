@@ -14,6 +14,6 @@ job() { declared+=("${*@Q}"); }
 compile() { job "$1" --phase compile --needs $2 -- "${@:3}"; }
 
 # Usage: check NAME SLOTS "NEEDED_JOB ..." COMMAND [ARGUMENT ...]
-check() { job "$1" --phase test --slots "$2" --needs tools $3 -- .ci/own-processes "${@:4}"; }
+check() { job "$1" --phase test --slots "$2" --needs tools $3 -- .ci/own-processes .ci/weigh "$2" "${@:4}"; }
 
 run_jobs() { exec python3 -B .ci/pool "$@" < <(printf '%s\n' "${declared[@]}"); }

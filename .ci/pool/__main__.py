@@ -9,14 +9,12 @@ from pathlib import Path
 
 import jobs
 import report
-from machine import CORES, Sample
+from machine import CORES, Load, Sample
 from running import Ended, Running
 from schedule import Schedule
 
 # At most one job starts in each, so that its load is seen before many more have started.
 _TURN_SECONDS = 0.1
-# The weight of the latest turn in the mean of runnable threads.
-_SMOOTHING = 0.1
 _LOAD_NOTE_SECONDS = 5
 
 
@@ -24,15 +22,15 @@ def options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
     parser.add_argument("prefixes", nargs="*", default=[""], metavar="PREFIX", help="only jobs whose names start so")
     parser.add_argument("--list", action="store_true", help="print the jobs' names, and run nothing")
-    parser.add_argument("--slots-min", type=int, default=CORES, help="tests at once on a busy machine")
-    parser.add_argument("--slots-max", type=int, default=CORES * 2, help="tests at once while a core is free")
+    parser.add_argument("--slots-min", type=int, default=CORES * 5 // 8, help="tests at once on a busy machine")
+    parser.add_argument("--slots-max", type=int, default=CORES * 5 // 4, help="tests at once while the load is light")
     return parser.parse_args()
 
 
 def run(schedule: Schedule, selection: jobs.Selection, logs: Path, origin: Sample) -> list[Ended]:
     running: list[Running] = []
     results: list[Ended] = []
-    runnable, noted = 0.0, origin
+    load, noted = Load(origin), origin
 
     def conclude(ended: Ended) -> None:
         schedule.end(ended.job, not ended.fault)
@@ -42,7 +40,7 @@ def run(schedule: Schedule, selection: jobs.Selection, logs: Path, origin: Sampl
         while not schedule.is_over:
             time.sleep(_TURN_SECONDS)
             now = Sample.take()
-            runnable += (now.runnable_threads - runnable) * _SMOOTHING
+            load.note(now)
             for process in list(running):
                 if ended := process.poll(now):
                     running.remove(process)
@@ -52,11 +50,11 @@ def run(schedule: Schedule, selection: jobs.Selection, logs: Path, origin: Sampl
                         schedule.add(selection.extend(process.declared()))
             while blocked := schedule.blocked():
                 conclude(Ended(blocked[0], f"it needs {blocked[1]}", now, now))
-            if job := schedule.start_next(is_core_free=runnable < CORES):
+            if job := schedule.start_next(load.is_light):
                 running.append(Running(job, logs, now))
             if now.at - noted.at >= _LOAD_NOTE_SECONDS:
                 with (logs / "load").open("a") as file:
-                    state = f"{schedule.slots_taken} slots taken, {runnable:.0f} threads runnable"
+                    state = f"{schedule.slots_taken} slots taken, {load.runnable_threads:.0f} threads runnable"
                     print(f"{now.at - origin.at:.0f} s: {state}, {now.since(noted)}", file=file)
                 noted = now
             sys.stdout.flush()

@@ -1,14 +1,15 @@
 """What a run prints, and leaves beside its logs."""
 
-import re
 from pathlib import Path
 
+from failures import reason
 from jobs import PHASES
 from machine import Sample
 from running import Ended
 
-# How `cargo test` and the campaigns name what failed within one job.
-_FAILED_PART = re.compile(r"^(?:test .* FAILED|VIOLATION .*|BROKEN .*)$", re.MULTILINE)
+# The last lines share this room for their reasons, so that a short end of the output has them all.
+_REASONS_CHARACTERS = 1000
+_REASON_CHARACTERS_MIN = 160
 _END_LINES = 30
 _LONGEST_SHOWN = 15
 # Shorter jobs can go in any order.
@@ -47,10 +48,18 @@ def sum_up(jobs: list[Ended], origin: Sample, logs: Path) -> None:
     unstarted = [it for it in failed if not it.seconds]
     if unstarted:
         print(f"{len(unstarted)} jobs weren't started, since they need one that failed.")
-    for it in failed:
-        if it.seconds:
-            print(f"FAILED {it.job.name} ({it.fault})", *_FAILED_PART.findall(it.output), sep="\n    ")
+    _name_failures([it for it in failed if it.seconds])
     print(f"Jobs: {len(jobs) - len(failed)} passed, {len(failed)} failed")
+
+
+def _name_failures(failed: list[Ended]) -> None:
+    room = max(_REASON_CHARACTERS_MIN, _REASONS_CHARACTERS // max(1, sum(len(it.failed_parts) or 1 for it in failed)))
+    for it in failed:
+        print(f"FAILED {it.job.name} ({it.fault})")
+        for part, state in (it.failed_parts or {"": it.end.briefly_since(it.start)}).items():
+            if part and not part.startswith(f"test {it.job.name.rpartition('/')[2]} "):
+                print(f"    {part}")
+            print(f"      {reason(it.output, part)[:room]} [{state}]")
 
 
 def _span(jobs: list[Ended], origin: Sample) -> str:

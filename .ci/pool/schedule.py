@@ -10,7 +10,7 @@ class Schedule:
     """Jobs that compile start at once. Of the others the longest goes first, once there is room for it.
 
     Most tests wait more than they compute, but one with a short lease fails on a machine that is overloaded. So there
-    is always room for `slots_min`, and for up to `slots_max` while a core is free.
+    is always room for `slots_min`, and for up to `slots_max` while the load is light.
     """
 
     def __init__(self, seconds: dict[str, float], slots_min: int, slots_max: int) -> None:
@@ -45,18 +45,18 @@ class Schedule:
         pairs = ((job, need) for job in self._waiting for need in job.needs if self._has_passed.get(need) is False)
         return next(pairs, None)
 
-    def start_next(self, is_core_free: bool) -> Job | None:
+    def start_next(self, is_load_light: bool) -> Job | None:
         phase = min((_rank(job) for job in self._waiting + self._running if job.phase), default=0)
         ready = (job for job in self._waiting if _rank(job) <= phase and all(map(self._has_passed.get, job.needs)))
         job = next(ready, None)
-        if not job or not self._has_room_for(job, is_core_free):
+        if not job or not self._has_room_for(job, is_load_light):
             return None
         self._waiting.remove(job)
         self._running.append(job)
         return job
 
-    def _has_room_for(self, job: Job, is_core_free: bool) -> bool:
-        room = self._slots_min if job.phase == "quiet" or not is_core_free else self._slots_max
+    def _has_room_for(self, job: Job, is_load_light: bool) -> bool:
+        room = self._slots_min if job.phase == "quiet" or not is_load_light else self._slots_max
         return not _takes_slots(job) or not self.slots_taken or self.slots_taken + job.slots <= room
 
 
