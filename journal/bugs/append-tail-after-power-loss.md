@@ -3,7 +3,7 @@
 Status: limit
 
 - **Found by** a model.
-- **How it showed.** On ext4, the visible file can end in zeros until `resume` (crates/storage/src/sinks/append.rs:278). Seen
+- **How it showed.** On ext4, the visible file can end in zeros until `resume` (crates/sinks/src/append.rs:278). Seen
   twice with `load/durability`.
 - **Likely cause.** Not traced. The one tail that was measured, of 3,377 zeros, is shorter than a block. So ext4 probably saved
   the file's new length before the bytes that were added to its last block.

@@ -7,7 +7,7 @@ Summary: A live root beside its store journals all the time. A `resume` from 400
 - **Found by** a model.
 - **How it showed.** A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run
   over.
-- **Likely cause.** crates/storage/src/remote/mirror.rs:243 tries at most 128 numbers in a round trip. It wasn't traced which
+- **Likely cause.** crates/state/src/mirror.rs:243 tries at most 128 numbers in a round trip. It wasn't traced which
   step is outrun here.
 - **Elsewhere.** (from the journal, not tried) two take-overs at once can fence each other.
 - **Tried.** Nothing yet.

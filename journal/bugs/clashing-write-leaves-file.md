@@ -7,7 +7,7 @@ Summary: Two `write`s name one path, which is written out in the program. The ru
 - **Found by** a model.
 - **How it showed.** Two `write`s name one path, which is written out in the program. The run always fails, but now and then
   only after one of them has replaced the old file.
-- **Likely cause.** crates/storage/src/claims.rs:252. A sink claims its path only when it starts, which may be after the
+- **Likely cause.** crates/state/src/claims.rs:252. A sink claims its path only when it starts, which may be after the
   other's commit.
 - **Elsewhere.** a path that is computed later, for which no fix is possible.
 - **Tried.** Nothing yet.

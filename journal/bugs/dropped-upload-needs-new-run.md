@@ -7,7 +7,7 @@ Summary: A root dies just as it asks the store to complete an object, and the st
 - **Found by** a model.
 - **How it showed.** A root dies just as it asks the store to complete an object, and the store later drops that upload. No
   object ever appeared, yet every `resume` ends as `diverged`.
-- **Likely cause.** crates/storage/src/remote/completion.rs:100. A reader might have taken the object.
+- **Likely cause.** crates/sinks/src/remote/completion.rs:100. A reader might have taken the object.
 - **Elsewhere.** slow-completion-diverges.
 - **Tried.** Nothing yet.
 - **A fix to try.** from the store alone no fix is possible, since a dropped upload looks like a taken object. A second,

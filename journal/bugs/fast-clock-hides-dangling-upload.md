@@ -9,7 +9,7 @@ Part: 1
   names the link.
 - **Promise.** docs/service.md: "Any run fails if a source's path goes through an uploaded link that leads nowhere only at the
   service."
-- **Cause.** `name_of` (crates/storage/src/uploaded.rs) takes a file for uploaded only if its modification time, which is the
+- **Cause.** `name_of` (crates/state/src/uploaded.rs) takes a file for uploaded only if its modification time, which is the
   submitter's, is before the run's creation. Such a file also loses the checksum that stands in for its change time after a
   restore (from reading). 0.3.0 has no such check, so the control fails there.
 - **Fix.** `name_of_link` also takes a link for uploaded if its time is in whole seconds, as every upload's is. A restore or a

@@ -8,7 +8,7 @@ Part: 2
   fails the run at once, and no `try` catches it.
 - **Promise.** None in so many words: an ordinary event ends the run. Stores, URLs, registries and the look-up of a branch are
   all tried again after pauses.
-- **Cause.** `check_out` (crates/storage/src/sources/git/mirror.rs) fetches twice with no pause. Only `Remote::resolve` backs
+- **Cause.** `check_out` (crates/sources/src/git/mirror.rs) fetches twice with no pause. Only `Remote::resolve` backs
   off. Submodules are fetched in the same way.
 - **Fix.** A checkout shares `with_retries` with the look-up of a branch: three tries, with pauses of 1 s and 2 s.
 - **Test.** `a_fetch_that_fails_twice_is_tried_again` (crates/cli/tests/runs/transfers/git.rs).

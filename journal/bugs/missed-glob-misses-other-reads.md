@@ -7,7 +7,7 @@ Status: fixed
   exit 0. So did the other order, and objects.
 - **Cause.** A glob's finding was recorded only under its text, and only writes were matched against the missed globs.
 - **Fix.** A glob that matched nothing has the identity "missing", and each read is matched against those
-  (`crates/storage/src/sources/unmatched.rs`). The journal's format is the same.
+  (`crates/state/src/reads/unmatched.rs`). The journal's format is the same.
 - **The other order.** Of earlier reads, memory has only hashes, and a pass over the journal for each finding would be quadratic. So
   one pass serves all globs. The first finding starts one, later ones do within a twentieth of the time, and a success always does.
   So a run with many such globs may act on a finding before it fails.

@@ -6,7 +6,7 @@ Status: fixed
 - **How it showed.** `try { read_files("in/*/a") }` failed, `in/link/a` was made behind a link, and `read("in/link/a")` succeeded, with exit 0.
 - **Cause.** A read was matched against the missed globs by its resolved path. Its spelling counted only if the link was its last
   part, or among the glob's fixed folders, since `**` enters no link and the matcher couldn't be told where one was.
-- **Fix.** A read has a name from each link that the system meets for it (`crates/storage/src/sources/ways.rs`). Each is journalled with
+- **Fix.** A read has a name from each link that the system meets for it (`crates/state/src/reads/ways.rs`). Each is journalled with
   the places of its links, and matched by the walk's own rule for links, in either order. Only programs with a `try` of a source pay for that.
 - **Not built.** Walking the glob again at such a read is exact too, but quadratic when `**` passes over the link. A read
   isn't compared with the names that other links give its file, if it met none of those links.

@@ -9,5 +9,5 @@ Part: 3
 - **Cause.** A sink removed a published segment while its bytes were still excused, so for a moment they were subtracted twice. The
   quota's `excess` fell by that much for good, which took up to 4 MiB from the sinks' share. It also left out the headers of stored pieces.
 - **Fix.** Bytes lose their excuse before they are removed, and `excess` counts the headers.
-- **Test.** `removing_published_bytes_leaves_the_sinks_their_share_of_an_overfull_quota` (crates/storage/src/staging/segmented.rs).
+- **Test.** `removing_published_bytes_leaves_the_sinks_their_share_of_an_overfull_quota` (crates/state/src/staging/segmented.rs).
 - **Cost.** None.

@@ -7,7 +7,7 @@ Summary: A store wants all parts but the last to have one size, as R2 does. An o
 - **Found by** a model.
 - **How it showed.** A store wants all parts but the last to have one size, as R2 does. An object of 28.5 GB has over 5,000
   parts, of which the later ones grow, so it is refused after all of it was sent.
-- **Likely cause.** crates/storage/src/remote/part.rs:24.
+- **Likely cause.** crates/sinks/src/remote/part.rs:24.
 - **Elsewhere.** none seen.
 - **Tried.** Nothing yet.
 - **A fix to try.** choose the size of parts from the source's length where that is known, as here, and let an option give it

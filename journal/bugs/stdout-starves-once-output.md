@@ -9,5 +9,5 @@ Status: fixed
   total, and without it nothing more is acknowledged.
 - **Fix:** Beside `stdin`, stored output may pass the limit by half. It stops counting once it is whole, so it can't starve the
   sinks in turn. That of a `live` command could, so a run with one keeps the eighth.
-- **Test:** `stored_output_finds_room_when_the_input_and_the_sinks_have_filled_theirs` (crates/storage/src/quota.rs).
+- **Test:** `stored_output_finds_room_when_the_input_and_the_sinks_have_filled_theirs` (crates/state/src/quota.rs).
 - **Cost:** Such a run's state folder may take a quarter of the spool more.

@@ -9,5 +9,5 @@ Status: fixed
   submodule on the program's own server lacked it inside one from another.
 - **Fix:** The user is dropped from a submodule's web URL. The token goes by the origin of the program's URL, at every depth.
 - **Test:** `a_submodule_is_found_beside_its_parent_and_gets_the_login_only_on_that_server`
-  (crates/storage/src/sources/git/remote.rs).
+  (crates/sources/src/git/remote.rs).
 - **Cost:** None.

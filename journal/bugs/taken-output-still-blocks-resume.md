@@ -7,7 +7,7 @@ Summary: A reader takes away a file of an unpacked archive once it has appeared,
 - **Found by** a model.
 - **How it showed.** A reader takes away a file of an unpacked archive once it has appeared, and the root is killed before it
   has made a hard link to that file. No `resume` gets on.
-- **Likely cause.** crates/storage/src/sinks/tree.rs. The link is made from the file's final name.
+- **Likely cause.** crates/sinks/src/tree.rs. The link is made from the file's final name.
 - **Elsewhere.** (from the journal, not tried) any taken file after a power loss.
 - **Tried.** A spare name in the staging area for each file whose links are in the same commit. The test still failed, probably
   since the file is acknowledged before its link has arrived. Every file of an archive would then need one.

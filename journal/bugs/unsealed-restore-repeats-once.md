@@ -7,4 +7,4 @@ Status: fixed
   the run, and so no seal. So does any copy of such a release's state in object storage, and a restored queue on a disk with no times
   of birth.
 - **Fix.** A state without a matching seal is a copy, and no lock is dated. See [the rule for restores](../rule-restores.md).
-- **Test.** `a_state_that_an_earlier_release_left_without_a_seal_is_a_copy_for_good` (crates/storage/src/seal.rs).
+- **Test.** `a_state_that_an_earlier_release_left_without_a_seal_is_a_copy_for_good` (crates/state/src/seal.rs).

@@ -8,5 +8,5 @@ Status: fixed
   with the folder of its root.
 - **Cause:** Links were followed only for absolute paths in a shared folder.
 - **Fix:** A relative path too must lead into the run's own folder or a shared one.
-- **Test:** `a_link_may_lead_only_to_another_shared_folder` (crates/storage/src/own_folder/shared_paths.rs).
+- **Test:** `a_link_may_lead_only_to_another_shared_folder` (crates/state/src/own_folder/shared_paths.rs).
 - **Cost:** None measured.

@@ -8,7 +8,7 @@ Status: fixed
 - **Cause.** a waiting sink is charged 1,536 bytes (crates/core/src/execution/each/joining.rs:15,207), and the
   measured peak is 5 to 7 KiB for each. They are all committed at once, and `commit` decodes every state, clones it twice,
   and holds a `Sink` with its publisher for each until the end, besides the journal's entry
-  (crates/storage/src/commit.rs:21-63). None of that is counted or bounded.
+  (crates/sinks/src/commit.rs:21-63). None of that is counted or bounded.
 - **Elsewhere.** an `each` with `after` whose items are quick commands that each save their files. Its outputs all wait for
   the last item, and 7,000 of them take 114 to 118 MiB of 64.
 - **Fix.** A waiting output takes half as much, and is charged what it was measured to take. That leaves

@@ -7,7 +7,7 @@ Summary: Each waiting sink holds a descriptor. With a limit of 1,024, an `each` 
 - **Found by** a model.
 - **How it showed.** Each waiting sink holds a descriptor. With a limit of 1,024, an `each` of width 1,200 that saves a file
   in each item ends as `over_limit`, where it could just take longer.
-- **Likely cause.** crates/storage/src/sinks/file.rs. A waiting sink keeps its staging file open.
+- **Likely cause.** crates/sinks/src/file.rs. A waiting sink keeps its staging file open.
 - **Elsewhere.** none seen. Sources were mended.
 - **Tried.** Nothing yet.
 - **A fix to try.** let only 256 sinks hold a descriptor, as for sources.

@@ -1,11 +1,13 @@
 //! The built-ins of this crate, as the compiler and the reference page see them.
 
-use crate::error::{Result, fail};
-use crate::sinks::rolling::Roll;
-use crate::sinks::{self, Kind};
 use crate::store::Store;
-use crate::{locators, remote, sources};
 use offshoot_graph::{Location, Value};
+use offshoot_sinks::{remote::upload, writer};
+use offshoot_sources as sources;
+use offshoot_state::error::{Result, fail};
+use offshoot_state::remote::reach;
+use offshoot_state::sink_state::{Kind, Roll};
+
 use offshoot_treatment::{Builtin, Cost, Fails, Fault, Hidden, Reads, Registry, Role, Start, Takes, Treatment};
 use std::sync::Arc;
 
@@ -28,69 +30,69 @@ const SOURCES: &[(&str, Starter, Fails, &str)] = &[
     ),
     (
         "read_git(url: String, revision: String = \"HEAD\", token: Option<Secret> = none) -> Stream<File>",
-        sources::git::start,
+        |store, start| sources::git::start(&store.for_sources(), start),
         Fails::Never,
         "The files of a branch, a tag or a commit, sorted by path, with submodules and LFS files. The revision is resolved \
          once for the run. See [Git repositories](git.md).",
     ),
     (
         "read_secret_url(url: Secret) -> Stream<Byte>",
-        remote::web::read_secret,
+        |store, start| sources::remote::web::read_secret(&store.for_any(), start),
         Fails::IfMissing(Hidden::MissingSecretUrl),
         "Like `read`, for an `https://` URL with a password or a signature in it, which the run then stores nowhere. It \
          runs on the root. On `resume` the URL may differ, as long as its content doesn't.",
     ),
     (
         "stdin() -> Stream<Byte>",
-        sources::stdin::start,
+        |store, start| sources::stdin::start(&store.for_sources(), start),
         Fails::Never,
         "The run's standard input. It is saved in the state folder before it is used, within the spool's quota.",
     ),
     (
         "_stored<T>(key: String) -> Stream<T>",
-        sources::stored::start,
+        |store, start| sources::stored::start(&store.for_sources(), start),
         Fails::Never,
         "Replays what `_store` has kept under `key`.",
     ),
     (
         "_follow<T>(key: String) -> Stream<T>",
-        sources::stored::follow,
+        |store, start| sources::stored::follow(&store.for_sources(), start),
         Fails::Never,
         "Gives what `_store` keeps under `key`, as it is acknowledged.",
     ),
     (
         "_fetch<T>(locators: Stream<T>, place: String, looks_ahead: Bool) -> Stream<T>",
-        locators::fetch::start,
+        |store, start| sources::fetch::start(&store.for_any(), start),
         Fails::Never,
         "Puts bodies in the place of their locators. It runs where a source that reads `place` would.",
     ),
     (
         "_stage<T>(bodies: Stream<T>, place: String, route: List<String>, has_files: Bool, is_away: Bool) -> Stream<T>",
-        remote::upload::stage::start,
+        |store, start| upload::stage::start(&store.for_any(), start),
         Fails::Never,
         "Puts locators in the place of bodies. In a hand-off, it uploads them to where `route` leads.",
     ),
     (
         "_stage_piece(body: Stream<Byte>, place: String, is_away: Bool) -> Stream<Byte>",
-        remote::upload::piece::start,
+        |store, start| upload::piece::start(&store.for_any(), start),
         Fails::Never,
         "The same for one of the results that are joined in the object `place`.",
     ),
     (
         "_missing_read<T>(path: String) -> Stream<T>",
-        sources::missing::file,
+        |store, start| sources::missing::file(&store.for_sources(), start),
         Fails::Never,
         "A failure, if `read` would find nothing.",
     ),
     (
         "_missing_read_files<T>(glob: String) -> Stream<T>",
-        sources::missing::files,
+        |store, start| sources::missing::files(&store.for_sources(), start),
         Fails::Never,
         "The same for `read_files`.",
     ),
     (
         "_missing_secret_url<T>(url: Secret) -> Stream<T>",
-        sources::missing::secret_url,
+        |store, start| sources::missing::secret_url(&store.for_sources(), start),
         Fails::Never,
         "The same for `read_secret_url`.",
     ),
@@ -153,7 +155,7 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
         fails: Fails::OnArguments,
         takes: Takes::Declared,
         reads: Reads::All,
-        start: Arc::new(locators::ranges::start),
+        start: Arc::new(sources::ranges::start),
     });
     for &(signature, kind, doc) in SINKS {
         let store = store.clone();
@@ -174,23 +176,23 @@ pub fn register(registry: &mut Registry, store: Arc<Store>) {
 
 fn read(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     match location(store, &start)? {
-        Location::Object(url) => remote::download::read(store, &url, start),
-        Location::Web(url) => remote::web::read(store, url, start),
-        Location::Path(_) => sources::file::start(store, start),
+        Location::Object(url) => sources::remote::object::read(&store.for_any(), &url, start),
+        Location::Web(url) => sources::remote::web::read(&store.for_any(), url, start),
+        Location::Path(_) => sources::file::start(&store.for_any(), start),
     }
 }
 
 fn read_files(store: &Arc<Store>, start: Start) -> Result<Box<dyn Treatment>> {
     match location(store, &start)? {
-        Location::Object(glob) => remote::listing::read_files(store, &glob, start),
+        Location::Object(glob) => sources::remote::listing::read_files(&store.for_sources(), &glob, start),
         Location::Web(_) => fail("a web address can't be listed. Use `read` for each file"),
-        Location::Path(_) => sources::tree::start(store, start),
+        Location::Path(_) => sources::tree::start(&store.for_sources(), start),
     }
 }
 
 fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatment>> {
     if matches!(kind, Kind::Stdout | Kind::Stored) {
-        return sinks::start(store, kind, start);
+        return writer::start(&store.for_sinks(), kind, start);
     }
     let kind = match start.args.last() {
         Some(Value::List(retain)) if kind == Kind::Tree && !retain.is_empty() => {
@@ -201,18 +203,18 @@ fn write(store: &Arc<Store>, kind: Kind, start: Start) -> Result<Box<dyn Treatme
     let rolls = matches!(kind, Kind::Rolling(_));
     match location(store, &start)? {
         Location::Object(_) if rolls && store.root().is_err() => Err(Fault::OnlyOnRoot),
-        Location::Object(_) if rolls => sinks::start(store, kind, start),
-        Location::Object(url) => remote::upload::start(store, &url, kind, start),
+        Location::Object(_) if rolls => writer::start(&store.for_sinks(), kind, start),
+        Location::Object(url) => upload::start(&store.for_any(), &url, kind, start),
         Location::Web(_) => fail("a web address can't be written to. Use a path or `s3://`"),
-        Location::Path(_) => sinks::start(store, kind, start),
+        Location::Path(_) => writer::start(&store.for_sinks(), kind, start),
     }
 }
 
 fn location<'a>(store: &Arc<Store>, start: &Start<'a>) -> Result<Location<'a>> {
     let location = Location::parse(start.args[0].as_bytes()).map_err(Fault::Failed)?;
     if let Location::Object(url) = &location {
-        crate::confinement::check_object(url)?;
-        remote::reach::check_same_store(store, url)?;
+        offshoot_state::confinement::check_object(url)?;
+        reach::check_same_store(&store.for_any(), url)?;
     }
     Ok(location)
 }

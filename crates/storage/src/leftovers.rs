@@ -1,14 +1,15 @@
 //! What runs that will never succeed have left.
 
-use crate::error::{Error, found};
-use crate::folder::{Folder, JOURNAL, LEDGER, LOCK};
-use crate::journal::{self, Entry, frames};
 use crate::opening::Recalled;
-use crate::remote::{self, Fact, Mirror};
-use crate::seal::{self, Seal};
 use offshoot_filetree::remove_tree;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
+use offshoot_state::error::{Error, found};
+use offshoot_state::folder::{Folder, JOURNAL, LEDGER, LOCK};
+use offshoot_state::journal::{self, Entry, frames};
+use offshoot_state::mirror::Mirror;
+use offshoot_state::remote::facts::Fact;
+use offshoot_state::seal::{self, Seal};
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
@@ -37,10 +38,13 @@ pub fn remove_pieces(dir: &Path) -> Result<(), Error> {
     if Location::is_object(path_bytes(dir)) {
         return Mirror::peek(dir, false)?.map_or(Ok(()), |copy| remove_pieces(copy.path()));
     }
-    Ok(remote::remove_pieces_if(dir, || true)?)
+    Ok(offshoot_sinks::remote::exposed::remove_pieces_if(dir, || true)?)
 }
 
-fn discard_unless(dir: &Path, is_a_copy: impl Fn(Option<Seal>) -> crate::error::Result<bool>) -> Result<(), Error> {
+fn discard_unless(
+    dir: &Path,
+    is_a_copy: impl Fn(Option<Seal>) -> offshoot_state::error::Result<bool>,
+) -> Result<(), Error> {
     let (mut places, mut has_objects) = (Vec::new(), false);
     let read = journal::read_if_begun(dir, |entry| match entry {
         Entry::Area(area) => places.push(path_from_bytes(area)),
@@ -58,7 +62,7 @@ fn discard_unless(dir: &Path, is_a_copy: impl Fn(Option<Seal>) -> crate::error::
         }
     }
     if has_objects {
-        remote::sweep_late(&Recalled::read(Folder::lock(dir)?, Arc::new(drop))?.root);
+        offshoot_sinks::remote::leftovers::sweep_late(&Recalled::read(Folder::lock(dir)?, Arc::new(drop))?.root);
     }
     Ok(())
 }

@@ -1,24 +1,33 @@
 //! Becoming a run's next root. Whatever could refuse that is checked before anything is published, or anyone stopped.
 
-use crate::claims::STDOUT;
-use crate::confidential::Confidential;
-use crate::error::{Context, Error, Result, fail};
-use crate::folder::{Folder, JOURNAL};
-use crate::journal::{self, Entry, Journal, Summary};
-use crate::lost_disks::LostDisks;
-use crate::own_folder::{self, moved};
-use crate::reinstating::{Revocation, WithoutProgress};
-use crate::remote::Fact;
-use crate::remote::{Audited, Mirror};
-use crate::root::{LostBase, Root};
-use crate::sinks::{
-    ClosedFolders, Kind, PipeReader, Piping, SinkState, Sinks, check_stdout_offset, printed_part, rolling,
-};
-use crate::sources::{Identities, Relinked};
-use crate::store::{Observer, Recovered, Store};
-use crate::{commit, footprint, seal, unsaved};
+use crate::store::{Recovered, Store};
 use offshoot_graph::Location;
 use offshoot_os::path_bytes;
+use offshoot_sinks::closed::ClosedFolders;
+use offshoot_sinks::piped::PipeReader;
+use offshoot_sinks::piped::check_offset as check_stdout_offset;
+use offshoot_sinks::printer::printed_part;
+use offshoot_sinks::reinstating::{Revocation, WithoutProgress};
+use offshoot_sinks::root::SinkRoot;
+use offshoot_sinks::sink::Sinks;
+use offshoot_sinks::{commit, rolling, unsaved};
+use offshoot_state::claims::STDOUT;
+use offshoot_state::confidential::Confidential;
+use offshoot_state::error::{Context, Error, Result, fail};
+use offshoot_state::events::Observer;
+use offshoot_state::folder::{Folder, JOURNAL};
+use offshoot_state::journal::printing::Piping;
+use offshoot_state::journal::{self, Entry, Journal, Summary};
+use offshoot_state::lost_disks::LostDisks;
+use offshoot_state::mirror::Mirror;
+use offshoot_state::own_folder::{self, moved};
+use offshoot_state::reads::identities::Identities;
+use offshoot_state::reads::relinked::Relinked;
+use offshoot_state::remote::audit::Audited;
+use offshoot_state::remote::facts::Fact;
+use offshoot_state::root::{LostBase, Root};
+use offshoot_state::sink_state::{Kind, SinkState};
+use offshoot_state::{footprint, seal};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -28,7 +37,7 @@ type TakeRecord<'a> = &'a mut dyn FnMut(&[u8]);
 
 /// A run as its record describes it.
 pub(crate) struct Recalled {
-    pub root: Root,
+    pub root: SinkRoot,
     pub summary: Summary,
     run: Vec<u8>,
     /// The trees that the last commit settled. Its root may have died before it removed their staging folders.
@@ -67,9 +76,13 @@ impl Store {
             let Recalled { root, summary, .. } = Recalled::read(Folder::lock(copy.path())?, Arc::new(drop))?;
             let is_a_copy = reader.exists && seal::is_a_copy_at(dir, summary.seal)?;
             check_stdout_offset(&root, &summary, reader.offset, is_a_copy, false)?;
-            footprint::check_written_are_not_lost(&root, &LostDisks::find(&root, &summary)?).map_err(Error::Run)?;
+            crate::recalling::check_written_are_not_lost(&root, &LostDisks::find(&root, &summary)?)
+                .map_err(Error::Run)?;
             let outputs = footprint::check_outputs_after(&root, Audited::default()).map_err(Error::Run)?;
-            audited = Some((root.run_id, [outputs, footprint::recall(&root, Audited::default()).map_err(Error::Run)?]));
+            audited = Some((
+                root.run_id,
+                [outputs, crate::recalling::recall(&root, Audited::default()).map_err(Error::Run)?],
+            ));
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
         let is_a_copy = reader.exists && seal::is_a_copy(&run.root)?;
@@ -101,7 +114,7 @@ impl Store {
             _ = run.root.lost_base.set(LostBase { why: Error::from(fault).to_string(), may_write: false });
         }
         run.claim_stdout()?;
-        footprint::recall_claims(&run.root)?;
+        crate::recalling::recall_claims(&run.root)?;
         Ok(run.into_store(take_record)?)
     }
 
@@ -175,7 +188,7 @@ impl Recalled {
         })?;
         summary.sinks.values_mut().for_each(|sink| sink.staging = path_bytes(&moved(&sink.staging)).into());
         folder.quota.set_allowance(stored_bytes);
-        let mut root = Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer);
+        let mut root = SinkRoot::new(Root::new(folder, journal, &header, summary.incarnation + 1, areas, observer));
         (root.uploaded, root.relinked, root.seal) = (uploaded, relinked.into(), Arc::new(summary.seal.into()));
         root.placed = placed;
         root.confidential = Confidential::recalled(summary.secrets.take(), has_read_login);
@@ -188,9 +201,9 @@ impl Recalled {
         self.check_working_directory()?;
         footprint::check_outputs_after(&self.root, outputs)?;
         let lost = LostDisks::find(&self.root, &self.summary)?;
-        footprint::check_written_are_not_lost(&self.root, &lost)?;
+        crate::recalling::check_written_are_not_lost(&self.root, &lost)?;
         self.summary.sinks.values().try_for_each(|sink| rolling::check_on_resume(&self.root, sink, &lost))?;
-        footprint::recall_written(&self.root)?;
+        crate::recalling::recall_written(&self.root)?;
         unsaved::save_staged_again(&self.root, self.summary.sinks.values())?;
         if !self.revocation.undo_if_whole(&self.root, &mut self.summary, without_progress)? {
             commit::revoke_if_lost(&self.root, &mut self.summary, &self.last_acks)?;
@@ -203,7 +216,7 @@ impl Recalled {
         let is_printing = printing.is_some();
         self.claim_stdout()?;
         commit::recover(root, std::mem::take(&mut self.summary.sinks).into_values())?;
-        footprint::recall(root, sources)?;
+        crate::recalling::recall(root, sources)?;
         for tree in &self.untidy {
             let staging = root.areas.find(&root.staging_in(&root.locate(&tree.path), tree.id))?;
             staging.inspect(|staging| _ = offshoot_filetree::remove_tree(staging));

@@ -1,15 +1,18 @@
 //! What a run has saved, read from its state folder.
 
-use crate::encoding::key_of;
-use crate::error::{Context, Error};
-use crate::journal::{self, Entry, OpenSink};
-use crate::prefix::{Checkpoints, Prefix};
-use crate::remote::Mirror;
-use crate::sinks::{Kind, SinkState, labelled_parts, printed_part, rolling};
-use crate::staging::Label;
-use crate::uploaded::{checksum_at, replaced_content};
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
+use offshoot_sinks::append::replacing;
+use offshoot_sinks::printer::printed_part;
+use offshoot_sinks::rolling;
+use offshoot_sinks::tree::labelled_parts;
+use offshoot_state::error::{Context, Error};
+use offshoot_state::journal::{self, Entry, OpenSink};
+use offshoot_state::mirror::Mirror;
+use offshoot_state::prefix::{Checkpoints, Prefix};
+use offshoot_state::sink_state::{Kind, SinkState};
+use offshoot_state::staging::Label;
+use offshoot_state::uploaded::{checksum_at, replaced_content};
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{File, Metadata};
 use std::path::{Path, PathBuf};
@@ -34,11 +37,6 @@ pub struct OutputStatus {
     pub is_stdout: bool,
     /// Where an unfinished output's bytes are.
     pub staging: Option<PathBuf>,
-}
-
-/// Names the fact that an `append` has `replace: true`.
-pub fn replacing(sink: u64) -> u64 {
-    key_of(&("replaces", sink))
 }
 
 impl OutputStatus {
@@ -82,7 +80,7 @@ pub fn recorded_run(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
     Ok(last_root(dir)?.map(|(run, _)| run))
 }
 
-/// As [`crate::Store::secrets_note`]. The run may be live.
+/// As [`crate::store::Store::secrets_note`]. The run may be live.
 pub fn secrets_note(dir: &Path) -> Result<Option<Vec<u8>>, Error> {
     if Location::is_object(path_bytes(dir)) {
         return Mirror::peek(dir, false)?.map_or(Ok(None), |copy| secrets_note(copy.path()));

@@ -1,37 +1,31 @@
 //! The engine's handle on the state folder.
 
-use crate::commit;
-use crate::error::{Context, Error, Result, fail};
-use crate::folder::{DATA, Folder};
-use crate::footprint;
-use crate::journal::{Entry, Header, Journal};
-use crate::remote::reach::Reach;
-use crate::remote::registrar::Line;
-use crate::remote::{self, Mirror, Ownership};
-use crate::root::Root;
-use crate::sinks::{Kind, SinkState, Sinks};
-use crate::staging::first_area;
+use bytes::Bytes;
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, path_from_bytes, sync_dir};
+use offshoot_sinks::commit;
+use offshoot_sinks::root::SinkRoot;
+use offshoot_sinks::sink::Sinks;
+use offshoot_sources::intake::Intake;
+use offshoot_state::clock::now_ns;
+use offshoot_state::error::{Context, Error, Result, fail};
+use offshoot_state::events::{Observer, OutputEvent};
+use offshoot_state::folder::{DATA, Folder};
+use offshoot_state::footprint;
+use offshoot_state::journal::entry::Summary;
+use offshoot_state::journal::{Entry, Header, Journal};
+use offshoot_state::mirror::{Mirror, Ownership};
+use offshoot_state::remote::questions::{Line, Question, ask};
+use offshoot_state::remote::reach::Reach;
+use offshoot_state::remote::wait;
+use offshoot_state::root::Root;
+use offshoot_state::sink_state::{Kind, SinkState};
+use offshoot_state::staging::first_area;
 use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
-
-/// Paths are as the program gave them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum OutputEvent {
-    /// A sink has received this much. It comes after every piece of data.
-    Progress { path: String, bytes: u64 },
-    /// This much is saved for good.
-    Acknowledged { path: String, bytes: u64, complete: bool },
-    /// Something that the user should be told.
-    Notice(String),
-}
-
-/// Called from any thread, with no lock held.
-pub type Observer = Arc<dyn Fn(OutputEvent) + Send + Sync>;
+use std::time::Duration;
 
 /// What earlier incarnations of the root left.
 #[derive(Debug)]
@@ -43,15 +37,22 @@ pub struct Recovered {
 
 /// The run's record and its local sources and sinks. `append`, `commit` and `compact` are for one thread.
 pub struct Store {
-    root: Option<Root>,
+    root: Option<SinkRoot>,
+    pub(crate) stdin: Arc<Intake>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
-    pub(crate) snapshots: crate::sources::snapshot::Snapshots,
+    pub(crate) snapshots: offshoot_sources::snapshot::Snapshots,
 }
 
 impl Store {
-    pub(crate) fn with(root: Option<Root>) -> Self {
-        Self { root, line: OnceLock::new(), reach: Reach::default(), snapshots: Default::default() }
+    pub(crate) fn with(root: Option<SinkRoot>) -> Self {
+        Self {
+            root,
+            stdin: Arc::default(),
+            line: OnceLock::new(),
+            reach: Reach::default(),
+            snapshots: Default::default(),
+        }
     }
 
     /// A store with no folder, for checking programs and for engines other than the root.
@@ -97,10 +98,10 @@ impl Store {
         journal.append(&Entry::Area(path_bytes(&area)))?;
         let root = Root::new(folder, journal, &header, 1, vec![area], observer);
         if !root.folder.is_mirrored() {
-            crate::seal::begin(&root)?;
+            offshoot_state::seal::begin(&root)?;
         }
         root.folder.path.ancestors().take(new_folders.max(1)).for_each(|made| root.unsynced.lock().name(made));
-        Ok(Arc::new(Self::with(Some(root))))
+        Ok(Arc::new(Self::with(Some(SinkRoot::new(root)))))
     }
 
     /// Says, before a new run reads anything, that its working directory holds what was uploaded for it. Those files are
@@ -108,7 +109,7 @@ impl Store {
     pub fn note_uploaded_base(&self) -> Result<(), Fault> {
         let root = self.root()?;
         let folder = root.base().canonicalize().cant("open", root.base())?;
-        crate::own_folder::Backup::begin(root)?;
+        offshoot_state::own_folder::Backup::begin(root)?;
         root.journal.append(&Entry::Uploaded(path_bytes(root.uploaded.get_or_init(|| folder))))
     }
 
@@ -126,7 +127,7 @@ impl Store {
 
     /// From now on a relative path fails the run for this reason, unless it is an output's and that `may_write`.
     pub fn lose_base(&self, why: String, may_write: bool) {
-        _ = self.root().map(|root| root.lost_base.set(crate::root::LostBase { why, may_write }));
+        _ = self.root().map(|root| root.lost_base.set(offshoot_state::root::LostBase { why, may_write }));
     }
 
     /// Limits what `stdin`, `stdout`, `append` and stored streams together may keep in the state folder.
@@ -139,7 +140,7 @@ impl Store {
     /// Replaces the process's own streams for `stdin()` and `stdout()`, before either has started.
     pub fn set_stdio(&self, input: Box<dyn Read + Send>, output: Box<dyn Write + Send>) {
         if let Some(root) = &self.root {
-            root.stdin.read_from(input);
+            self.stdin.read_from(input);
             root.stdout.write_to(output);
         }
     }
@@ -148,12 +149,12 @@ impl Store {
     /// for that input, for as long as `may_wait` agrees.
     pub fn check_input(&self, compares_pipe: bool, may_wait: impl Fn() -> Result<bool, Fault>) -> Result<(), Fault> {
         let root = self.root()?;
-        root.stdin.check_offer(root, compares_pipe, may_wait)
+        self.stdin.check_offer(root, compares_pipe, may_wait)
     }
 
     /// The process has been signalled to stop. Whatever feeds `stdin()` may have been too, so its end no longer counts.
     pub fn note_signal(&self) {
-        self.root.iter().for_each(|root| root.stdin.note_signal());
+        self.stdin.note_signal();
     }
 
     /// Adds a record to the journal. Without `sync`, a power loss may drop it and those after it.
@@ -218,15 +219,14 @@ impl Store {
     ) -> Result<(), Fault> {
         let root = self.root()?;
         root.folder.quota.while_freeing(|| {
-            crate::reinstating::note_trim(root)?;
+            offshoot_sinks::reinstating::note_trim(root)?;
             self.append(record, true)?;
             for (key, state) in sources.filter(|_| root.keeps_records) {
-                let offset = crate::encoding::decode(state)?;
+                let offset = offshoot_state::encoding::decode(state)?;
                 match key {
-                    Some(key) => {
-                        crate::staging::Segments::new(root, crate::sinks::stored::id(key)).trim_below(offset)?
-                    }
-                    None => root.stdin.trim(offset),
+                    Some(key) => offshoot_state::staging::Segments::new(root, offshoot_state::stored_stream::id(key))
+                        .trim_below(offset)?,
+                    None => self.stdin.trim(offset),
                 }
             }
             Ok(())
@@ -235,22 +235,23 @@ impl Store {
 
     /// The finished sink with this state will never start again, and nothing will read what it has stored.
     pub fn retire(&self, state: &[u8]) -> Result<(), Fault> {
-        crate::sinks::stored::remove(self.root()?, &crate::encoding::decode(state)?)
+        offshoot_sinks::stored::remove(self.root()?, &offshoot_state::encoding::decode(state)?)
     }
 
     /// Whether committing this state ends `stdout`. All other outputs are visible by the time that `commit` returns.
     pub fn ends_stdout(ack: &[u8]) -> bool {
-        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stdout && state.complete)
+        offshoot_state::encoding::decode::<SinkState>(ack)
+            .is_ok_and(|state| state.kind == Kind::Stdout && state.complete)
     }
 
     /// Whether the state is that of a stream that the run stores for itself.
     pub fn is_stored_stream(ack: &[u8]) -> bool {
-        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stored)
+        offshoot_state::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Stored)
     }
 
     /// Whether the next root may have to take a commit of this state back, which it can only do for the last.
     pub fn may_be_revoked(ack: &[u8]) -> bool {
-        crate::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Uploads)
+        offshoot_state::encoding::decode::<SinkState>(ack).is_ok_and(|state| state.kind == Kind::Uploads)
     }
 
     /// Calls `then`, on any thread, once all that `stdout` has acknowledged is printed, or can't be.
@@ -280,10 +281,10 @@ impl Store {
     pub fn check_outputs(&self) -> Result<(), Fault> {
         let root = self.root()?;
         footprint::check_replaced_are_unread(root)?;
-        crate::sources::unmatched::check_earlier_reads(root)?;
-        crate::rivals::await_renames(root)?;
-        remote::check_listed(root)?;
-        footprint::check_outputs(root).and_then(|()| footprint::check_nothing_is_stranded(root))
+        offshoot_state::reads::unmatched::check_earlier_reads(root)?;
+        offshoot_sinks::rivals::await_renames(root)?;
+        offshoot_sinks::remote::roll_call::check_listed(root)?;
+        footprint::check_outputs(root).and_then(|()| crate::recalling::check_nothing_is_stranded(root))
     }
 
     /// Replaces all earlier records by these, in one step.
@@ -307,7 +308,7 @@ impl Store {
     /// or that another run has replaced an output, so that the run has failed after all. Only a success removes staged and stored data.
     pub fn finish(&self, succeeded: bool) -> Result<(), Fault> {
         let Some(root) = &self.root else { return Ok(()) };
-        root.stdin.stop();
+        self.stdin.stop();
         let drained = root.stdout.drain(root, succeeded);
         root.stdout.stop(&root.journal);
         let verdict = drained.and_then(|()| if succeeded { self.check_outputs() } else { Ok(()) });
@@ -320,27 +321,32 @@ impl Store {
         let is_final = succeeded && verdict.is_ok() && record().inspect_err(keep).is_ok();
         Sinks::close(root, is_final);
         if is_final {
-            remote::sweep(root);
-            crate::seal::discard(root);
+            offshoot_sinks::remote::leftovers::sweep(root);
+            offshoot_state::seal::discard(root);
             root.folder.remove_data();
         } else {
             let is_ours = || root.folder.ownership(offshoot_web::patience::FIRST_SILENCE_MAX) == Ownership::Ours;
-            _ = remote::remove_pieces_if(&root.folder.path, is_ours);
+            _ = offshoot_sinks::remote::exposed::remove_pieces_if(&root.folder.path, is_ours);
         }
         if succeeded { verdict } else { Ok(()) }
+    }
+
+    /// Its listing may still be growing.
+    pub fn snapshot(self: &Arc<Self>, id: u64) -> Result<offshoot_blobs::Snapshot> {
+        offshoot_sources::snapshot::snapshot(&self.for_sources(), id)
     }
 
     /// Gives the folder up, though steps that are blocked may still refer to this store.
     pub fn close(&self) {
         if let Some(root) = &self.root {
-            root.stdin.stop();
+            self.stdin.stop();
             root.stdout.stop(&root.journal);
             root.journal.close();
             root.folder.close();
         }
     }
 
-    pub(crate) fn root(&self) -> Result<&Root> {
+    pub(crate) fn root(&self) -> Result<&SinkRoot> {
         self.root.as_ref().map_or_else(|| fail("local files can be read and written only by the root engine"), Ok)
     }
 }
@@ -363,7 +369,31 @@ fn make_folder(dir: &Path) -> Result<(Folder, usize)> {
     Ok((Folder::lock(dir)?, missing))
 }
 
-/// Nanoseconds since 1970.
-pub(crate) fn now_ns() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64)
+impl Store {
+    /// As [`Self::compact`], for a run that needs nothing more. What it recorded as it began can be revised too.
+    pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let root = self.root()?;
+        let revise = |summary: &mut Summary| {
+            summary.secrets = None;
+            if let Some(header) = &mut summary.header {
+                revise_run(&mut header.run);
+            }
+        };
+        let compact = || root.journal.compact_and_revise([last_record], None, revise);
+        if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
+    }
+}
+
+impl Store {
+    /// False if the root finds that an upload has gone which one of these states of sinks names.
+    pub fn has_uploads(self: &Arc<Self>, states: &[Bytes]) -> bool {
+        let states = states.iter().filter_map(|state| offshoot_state::encoding::decode::<SinkState>(state).ok());
+        let is_lost = |state: SinkState| wait(ask(self.clone(), Question::HasLost(state.into()))) == Ok(1);
+        !states.filter(|state| state.kind == Kind::Uploads).any(is_lost)
+    }
+}
+
+/// The object, unless this engine can't use its bucket in the root's place.
+pub fn object_in_reach(store: &Arc<Store>, url: &str) -> Result<offshoot_s3::Object> {
+    offshoot_state::remote::reach::object(&store.for_any(), url)
 }

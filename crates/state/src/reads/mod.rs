@@ -1,0 +1,9 @@
+//! What a run has read and looked for, which every later attempt must find the same.
+
+pub mod call;
+pub mod globs;
+pub mod identities;
+pub mod pattern;
+pub mod relinked;
+pub mod unmatched;
+pub mod ways;

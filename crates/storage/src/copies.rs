@@ -1,0 +1,60 @@
+//! Whether a run's state is a copy, by its seal.
+
+use crate::store::Store;
+use offshoot_state::error::Result;
+use offshoot_state::journal::Entry;
+use offshoot_state::seal::{MISSING, Sealer, is_a_copy};
+
+impl Store {
+    /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
+    /// commands, has had one from its start.
+    pub fn is_a_copy(&self, has_effects: bool) -> Result<bool> {
+        let root = self.root()?;
+        if is_a_copy(root)? || has_effects && root.incarnation > 1 && root.seal.lock().is_none() {
+            // So the journal keeps the old one, and every later root finds the same.
+            *root.seal.lock() = None;
+            return Ok(true);
+        }
+        let noted = *root.seal.lock();
+        let Some(seal) = noted else { return self.seal().map(|()| false) };
+        seal.remove_replaced(&root.folder).map(|()| false)
+    }
+
+    /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
+    pub fn note_copy(&self) -> Result<()> {
+        let root = self.root()?;
+        *root.seal.lock() = Some(MISSING);
+        root.journal.append(&Entry::Sealed(MISSING))
+    }
+
+    /// Gives a state that is no copy its first seal, or a new one.
+    pub fn seal(&self) -> Result<()> {
+        let root = self.root()?;
+        Sealer::new(root).replace(&mut root.seal.lock())
+    }
+
+    /// Call it before a `once` command starts.
+    pub fn outdate_copies(&self) -> Result<()> {
+        Sealer::new(self.root()?).outdate_copies()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use offshoot_state::folder::Folder;
+    use offshoot_state::journal::{Header, Journal};
+    use std::sync::Arc;
+
+    /// It may have been copied over the folder itself, which leaves no other trace.
+    #[test]
+    fn a_state_that_an_earlier_release_left_without_a_seal_is_a_copy_for_good() {
+        let state = tempfile::tempdir().unwrap();
+        let (base, created_ns) = (offshoot_os::path_bytes(state.path()).into(), offshoot_state::clock::now_ns());
+        let header = Header { run_id: 1, created_ns, base, run: Vec::new(), ledger_len: 0 };
+        Journal::create(&Arc::new(Folder::lock(state.path()).unwrap()), header).unwrap();
+        for _ in 0..2 {
+            assert_eq!(Store::open(state.path(), Arc::new(drop)).unwrap().0.is_a_copy(true), Ok(true));
+        }
+    }
+}
