@@ -4,19 +4,22 @@ import json
 import shlex
 import subprocess
 
-# These wait for the quiet phase, and take this many of its slots.
+# These wait for the quiet phase, and take this many of its 20 slots.
 QUIET = {
-    # Hundreds of engines, or many syncs. The tree's pools don't fill if their root is starved.
-    "tree_uses_80_engines": 8,
-    "limits::memory::a_storm": 10,
-    "limits::items::saved_items": 2,
-    # These plant their own load on eight cores, and test the margin of a short lease under it.
-    "a_busy_tree_8_levels_deep": 4,
-    "a_full_slow_link_and_busy_cores": 4,
-    # `strace` stops these at every system call, under the same lock of the kernel that other tests' forks take.
-    "faults::system_calls": 1,
+    # Hundreds of engines, two tests at a time. The tree's pools don't fill if their root is starved.
+    "tree_uses_80_engines": 9,
+    "limits::memory::a_storm": 9,
+    # `strace` stops it at every system call, under the same lock of the kernel that other tests' forks take.
+    "faults::system_calls": 9,
+    # Many threads or syncs.
+    "limits::items::saved_items": 1,
     "writes_and_syncs_slower_than_the_lease": 1,
+    # These plant their own load on eight cores, and test the margin of a short lease under it. So each runs alone.
+    "a_busy_tree_8_levels_deep": 20,
+    "a_full_slow_link_and_busy_cores": 20,
 }
+# A test gives up by itself first, and tells why: after 1200 s at the latest for each of its runs.
+SECONDS_MAX = 1800
 NEEDS = {"windows::": "windows", "browser": "page"}
 
 LIST = "cargo nextest list --workspace --locked --run-ignored only --message-format json"
@@ -30,7 +33,7 @@ for suite in json.loads(subprocess.check_output(LIST.split()))["rust-suites"].va
         words = [
             f"ignored/{suite['binary-id'].removeprefix('offshoot::')}/{test}",
             *(["--phase=quiet", f"--slots={slots}"] if slots else ["--phase=test"]),
-            *["--seconds-max=600", "--prints=test result: ok. 1 passed"],
+            *[f"--seconds-max={SECONDS_MAX}", "--prints=test result: ok. 1 passed"],
             *["--needs", "tools", *(job for part, job in NEEDS.items() if part in test)],
             *["--", ".ci/own-processes", "env", f"--chdir={suite['cwd']}", f"CARGO_PKG_NAME={suite['package-name']}"],
             *[f"CARGO_MANIFEST_DIR={suite['cwd']}", suite["binary-path"], "--exact", "--ignored", "--nocapture", test],

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 const USUAL_SEEDS: &str = "0..240";
 const JOBS: usize = 6;
+/// A fault that lets no engine start takes this long to fail the run. A healthy start under `strace` can take 5 s.
+const DEADLINE: &str = "60s";
 
 const PROGRAM: &str = r#"treatment main() {
     let go = stdin() | count()
@@ -98,7 +100,7 @@ impl Trial {
             false => &["run", "main.flow", "--state", "state"],
         });
         let printed = File::options().append(true).create(true).open(folder.path("printed")).unwrap();
-        command.args(["-q", "--deadline", "5s"]).stdin(Stdio::piped()).stdout(printed);
+        command.args(["-q", "--deadline", DEADLINE]).stdin(Stdio::piped()).stdout(printed);
         let mut root = command.stderr(File::create(folder.path("said")).unwrap()).spawn().unwrap();
         let tracer = is_late.then(|| {
             wait_until("the run waited for its input", || folder.has("state/data/stdin"));

@@ -1,6 +1,7 @@
 //! A full, damaged or slow disk costs time or ends the run clearly. It never hangs it or changes an answer.
 
 use crate::support::namespace::isolated;
+use crate::support::slow_disk::{Call, SlowDisk, with_slow_disk};
 use crate::support::*;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -171,25 +172,44 @@ fn a_slow_sync_does_not_let_a_stream_run_ahead_of_a_stalled_reader() {
     assert_same(&run.succeeds().stdout[1..], &noise(400 * MIB, 0));
 }
 
+const LEASE_SECONDS: f64 = 9.0;
+
+/// Waits for calls to be held up, and releases them after more than a lease.
+fn outlast_lease(run: &mut Run<'_>, disk: &SlowDisk) -> Vec<Call> {
+    let calls = run.wait_for("a call was held up", |_| disk.take_held());
+    keep_up_for(LEASE_SECONDS * 4.0 / 3.0);
+    assert_eq!(run.events().lost(), [0; 0]);
+    calls.into_iter().filter(|call| disk.release(call)).collect()
+}
+
 #[test]
-#[ignore = "needs root and strace"]
+#[ignore = "needs root"]
 fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
-    let (folder, input) = (Folder::new(), noise(SIZE, 0));
-    let mut run = folder.start(&piped_program("diamond"), "out=out --memory 64MiB --lease 3s");
-    run.until("all three started", |events| events.started().len() == 3);
-    let pids = Vec::from_iter(run.events().started().iter().map(|engine| engine.pid).chain([run.pid()]));
-    let mut strace = delay_first_calls(&folder, &pids, "fsync,fdatasync,pwrite64,pwritev");
-    let delayed = || folder.text("calls").matches("(DELAYED)").count();
-    std::thread::scope(|scope| {
-        let (mut stdin, input) = (run.take_input(), &input);
-        scope.spawn(move || stdin.write_all(input));
+    with_slow_disk(|disk| {
+        let (folder, input) = (Folder::new(), noise(SIZE, 0));
+        let options = format!("out=out --memory 64MiB --lease {LEASE_SECONDS}s");
+        let mut run = folder.start(&piped_program("diamond"), &options);
+        run.until("all three started", |events| events.started().len() == 3);
+        let (mut stdin, (feed, pieces)) = (run.take_input(), std::sync::mpsc::channel::<Vec<u8>>());
+        std::thread::spawn(move || pieces.iter().try_for_each(|piece| stdin.write_all(&piece)));
+
+        disk.hold_first_calls_of(&[run.pid()]);
+        feed.send(input[..SIZE / 8].into()).unwrap();
+        let mut delayed = Vec::<Call>::new();
+        while !delayed.iter().any(|call| call.is_sync) || delayed.iter().all(|call| call.is_sync) {
+            delayed.extend(outlast_lease(&mut run, disk));
+        }
+
+        disk.hold_first_calls_of(&Vec::from_iter(run.events().started().iter().map(|engine| engine.pid)));
+        feed.send(input[SIZE / 8..].into()).unwrap();
         run.part_waiting_for("disk");
-        run.until("three calls were delayed", |_| delayed() >= 3);
-        folder.try_signal(strace.id(), processes::Signal::TERM);
+        assert!(!outlast_lease(&mut run, disk).is_empty());
+
+        disk.hold_first_calls_of(&[]);
+        drop(feed);
+        run.succeeds().assert_nothing_restarted();
+        assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
     });
-    strace.wait().unwrap();
-    run.succeeds().assert_nothing_restarted();
-    assert_same(&folder.read("out"), &[sha256(&input).as_bytes(), &input].concat());
 }
 
 #[test]

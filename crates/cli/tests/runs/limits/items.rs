@@ -7,7 +7,7 @@ const ITEMS: &str = r#"range(8300) | each(n => "{n}" | bytes() | write("out/{n %
 #[test]
 #[ignore = "saves 8,000 files one by one"]
 fn saved_items_are_forgotten_if_nothing_reads_their_results() {
-    let folder = Folder::new();
+    let folder = Folder::in_memory();
     folder.start_body(ITEMS, "--memory 64MiB").succeeds().assert_kept_to(64);
     assert_eq!(folder.files("out").len(), 8300);
 }
@@ -16,7 +16,7 @@ fn saved_items_are_forgotten_if_nothing_reads_their_results() {
 #[ignore = "saves 20,000 files one by one"]
 fn saved_items_whose_results_are_read_are_all_remembered_across_a_resume() {
     const COUNT: usize = 20_000;
-    let folder = Folder::new();
+    let folder = Folder::in_memory();
     let body = format!(
         r#"let sizes = {} | map(size => "{{size}}") | unlines()
         sizes | exec(["sh", "-c", "cat && test -e '{}'"]) | write("sizes")"#,

@@ -57,7 +57,15 @@ pub struct Folder {
 impl Folder {
     pub fn new() -> Self {
         // The system's temporary folder may be in memory.
-        let parent = crate::places::disk().canonicalize().unwrap();
+        Self::below(&crate::places::disk().canonicalize().unwrap())
+    }
+
+    /// For thousands of files that are synced one by one, in a test that isn't about the disk.
+    pub fn in_memory() -> Self {
+        Self::below(Path::new("/dev/shm"))
+    }
+
+    fn below(parent: &Path) -> Self {
         let directory = tempfile::Builder::new().prefix("a rün ").tempdir_in(parent).unwrap();
         Self {
             directory,

@@ -9,8 +9,10 @@ mod distance;
 mod events;
 mod folder;
 pub mod namespace;
+mod patience;
 pub mod processes;
 mod run;
+pub mod slow_disk;
 mod story;
 pub mod tap;
 
@@ -20,18 +22,17 @@ pub use events::{Engine, Events};
 pub use folder::{Folder, held_build, piped_program, printed, printing_program, program};
 pub use run::{Ended, Run};
 
-use std::time::{Duration, Instant, SystemTime};
+use patience::{Patience, TIME_LIMIT};
+use std::time::{Duration, SystemTime};
 
-/// For one run, or one wait. It only has to tell a hang from a loaded machine.
-const TIME_LIMIT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(10);
 
 /// `None` if `look` finds nothing in time.
 fn poll<T>(limit: Duration, mut look: impl FnMut() -> Option<T>) -> Option<T> {
-    let started = Instant::now();
+    let mut patience = Patience::new(limit);
     loop {
         match look() {
-            None if started.elapsed() < limit => std::thread::sleep(POLL),
+            None if !patience.has_run_out() => std::thread::sleep(POLL),
             found => return found,
         }
     }

@@ -76,8 +76,21 @@ pub fn is_traced(pid: u32) -> bool {
 
 /// Whether any of its threads runs, or waits for a processor.
 pub fn is_runnable(pid: u32) -> bool {
-    let status = |thread: PathBuf| fs::read_to_string(thread.join("status")).ok();
-    entries(format!("/proc/{pid}/task")).filter_map(status).any(|status| status.contains("State:\tR"))
+    thread_states(pid).any(|state| state == 'R')
+}
+
+fn thread_states(pid: u32) -> impl Iterator<Item = char> {
+    let stats = entries(format!("/proc/{pid}/task")).filter_map(|it| fs::read_to_string(it.join("stat")).ok());
+    stats.filter_map(|stat| stat.rsplit_once(") ")?.1.chars().next())
+}
+
+/// Whether any process that descends from this thread of the test is runnable, or waits for a disk.
+pub(super) fn is_any_at_work_below(thread: u32) -> bool {
+    fn is_at_work(pid: u32) -> bool {
+        thread_states(pid).any(|state| matches!(state, 'R' | 'D')) || children(pid).into_iter().any(is_at_work)
+    }
+    let started = fs::read_to_string(format!("/proc/self/task/{thread}/children")).unwrap_or_default();
+    started.split_whitespace().any(|pid| is_at_work(pid.parse().unwrap()))
 }
 
 pub fn open_files(pid: u32) -> Vec<PathBuf> {

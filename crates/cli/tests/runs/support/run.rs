@@ -2,7 +2,7 @@
 
 use super::processes::{self, Signal};
 use super::story::Story;
-use super::{Engine, Events, Folder, MIB, TIME_LIMIT, poll};
+use super::{Engine, Events, Folder, MIB, Patience, TIME_LIMIT, poll};
 use serde_json::Value;
 use std::fs::File;
 use std::io::{Read, Write};
@@ -10,7 +10,7 @@ use std::path::Path;
 use std::process::{Child, ChildStdin, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const EXIT_CODES: [(&str, i32); 7] = [
     ("succeeded", 0),
@@ -54,9 +54,9 @@ pub struct Ended {
     peak_resident_bytes: usize,
 }
 
-/// Samples the engines, and kills the test's processes at the time limit, which ends any read or write of theirs.
-fn watch(root: u32, folder: &Path, stop: &Receiver<()>) -> Watched {
-    let (started, mut watched) = (Instant::now(), Watched::default());
+/// Samples the engines, and kills the test's processes if they hang, which ends any read or write of theirs.
+fn watch(root: u32, folder: &Path, mut patience: Patience, stop: &Receiver<()>) -> Watched {
+    let mut watched = Watched::default();
     while stop.recv_timeout(WATCH_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         let mut engines = processes::children(root);
         engines.retain(|&pid| processes::command_line(pid).last().is_some_and(|word| word == "engine"));
@@ -65,7 +65,7 @@ fn watch(root: u32, folder: &Path, stop: &Receiver<()>) -> Watched {
         let ours = engines.into_iter().chain([root]).filter(|&pid| processes::belongs(pid, folder));
         let peaks = ours.map(processes::peak_resident_bytes);
         watched.peak_resident_bytes = peaks.fold(watched.peak_resident_bytes, usize::max);
-        if started.elapsed() > TIME_LIMIT {
+        if patience.has_run_out() {
             watched.timed_out = true;
             processes::kill_all_of(folder);
         }
@@ -83,7 +83,8 @@ impl<'a> Run<'a> {
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(File::create(folder.path(&stderr_name)).unwrap());
         let root = command.spawn().unwrap();
         let (pid, path, (stop, stopped)) = (root.id(), folder.root().to_owned(), mpsc::channel());
-        let watch = Some((stop, std::thread::spawn(move || watch(pid, &path, &stopped))));
+        let patience = Patience::new(TIME_LIMIT);
+        let watch = Some((stop, std::thread::spawn(move || watch(pid, &path, patience, &stopped))));
         let events = Events::new(folder.path(&events_name));
         Self { folder, state: state.into(), root, events, stdout: Vec::new(), stderr_name, watch }
     }
