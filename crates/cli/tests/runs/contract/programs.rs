@@ -95,13 +95,13 @@ fn unrepeatable() {
     }
 }
 
-fn check_tree(sizes: [usize; 4], options: &str) -> Events {
+fn check_tree(text: &str, sizes: [usize; 4], options: &str) -> Events {
     let folder = Folder::new();
     let names = [0, 1, 2, 3].map(|number| format!("{number}.bin"));
     for (name, size) in names.iter().zip(sizes) {
         folder.input(&format!("in/{name}"), size);
     }
-    let ended = folder.run(&program("tree"), &format!("source=in out=out {options}"));
+    let ended = folder.run(text, &format!("source=in out=out {options}"));
     assert_eq!(folder.files("out"), names);
     for name in names {
         assert_same(&folder.read(&format!("out/{name}")), &xor(folder.read(&format!("in/{name}")), 15));
@@ -115,20 +115,22 @@ const UNEVEN_SIZES: [usize; 4] = [70 * MIB + 1, 0, 1, 8 * MIB];
 
 #[test]
 fn tree() {
-    assert_eq!(check_tree(UNEVEN_SIZES, "--single").distinct_engines(), 0);
-    assert_eq!(depths(&check_tree(UNEVEN_SIZES, "")).last(), Some(&4));
+    assert_eq!(check_tree(&program("tree"), UNEVEN_SIZES, "--single").distinct_engines(), 0);
+    assert_eq!(depths(&check_tree(&program("tree"), UNEVEN_SIZES, "")).last(), Some(&4));
 }
 
 #[test]
 fn tree_with_slow_starts_and_refusals() {
-    check_tree(UNEVEN_SIZES, "--delay 0.1..1.5 --refuse 0.3 --seed 1");
+    check_tree(&program("tree"), UNEVEN_SIZES, "--delay 0.1..1.5 --refuse 0.3 --seed 1");
 }
 
 #[test]
 #[ignore = "needs 8 GB of disk"]
 fn tree_uses_80_engines() {
     // A pool grows only when an item waits. With just six pieces, the first may be done before the sixth is cut.
-    let started = check_tree([15 * 64 * MIB; 4], "").started();
+    // On a slow machine, pools would let idle engines go, and get others later.
+    let text = program("tree").replace("pool(", "pool(idle: 1h, ");
+    let started = check_tree(&text, [15 * 64 * MIB; 4], "").started();
     let at = |depth| started.iter().filter(move |engine| engine.depth == depth).map(|engine| engine.pid);
     assert_eq!([1, 2, 3, 4].map(|depth| std::collections::BTreeSet::from_iter(at(depth)).len()), [4, 4, 24, 48]);
 }

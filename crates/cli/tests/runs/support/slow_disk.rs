@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::{Mutex, OnceLock};
 
-const WRITES: [libc::c_long; 2] = [libc::SYS_pwrite64, libc::SYS_pwritev];
+const WRITES: [libc::c_long; 3] = [libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_writev];
 const SYNCS: [libc::c_long; 2] = [libc::SYS_fsync, libc::SYS_fdatasync];
 
 pub struct SlowDisk {
@@ -79,7 +79,9 @@ impl SlowDisk {
         let call = Call { id: asked.id, is_sync: SYNCS.contains(&asked.data.nr.into()) };
         let mut holding = self.holding.lock().unwrap();
         let is_theirs = |pid| Path::new(&format!("/proc/{pid}/task/{}", asked.pid)).exists();
-        if holding.pids.iter().any(is_theirs) && holding.seen.insert((asked.pid, asked.data.nr)) {
+        let is_on_disk =
+            || call.is_sync || Path::new(&format!("/proc/{}/fd/{}", asked.pid, asked.data.args[0])).is_file();
+        if holding.pids.iter().any(is_theirs) && is_on_disk() && holding.seen.insert((asked.pid, asked.data.nr)) {
             holding.untaken.push(call);
         } else {
             self.release(&call);
