@@ -1,6 +1,6 @@
 # Does the meaning check find faults?
 
-[The check](../docs/meaning-check.md) compares the binary with an interpreter that was written from the manual. A check that
+[The check](../checks/meaning/README.md) compares the binary with an interpreter that was written from the manual. A check that
 finds no difference shows little until it has found known ones.
 
 These faults are in `e4f34fd`. Each was looked for from seed 0, with its feature in and these others left out:

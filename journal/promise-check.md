@@ -50,7 +50,7 @@ Each held in every record that is named beside it.
 | A cancelled run can be resumed, and `finally` runs with the run's status | Mix, History, Replicas | Mix resumed 37. |
 | Secrets are in no log, answer or stored file | Mix, History, Replicas | The answers and all disks are searched for them as plain text. |
 | No root or command outlives its run for long | Full, Mix, History | Processes are listed at the end. |
-| The history check's [other claims](../docs/history-check.md#claims): retries, widths, pools, workers, settling, events and logs | History | Its 64 checkers |
+| The history check's [other claims](../checks/history/README.md#claims): retries, widths, pools, workers, settling, events and logs | History | Its 64 checkers |
 
 ## The brief's failures at full size
 

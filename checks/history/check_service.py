@@ -1,4 +1,4 @@
-"""Checks what docs/service.md promises for a run that was submitted."""
+"""Checks what docs/service.md and docs/restoring.md promise for a run that was submitted."""
 
 from collections.abc import Iterator
 from itertools import pairwise

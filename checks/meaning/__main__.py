@@ -1,4 +1,4 @@
-"""Compares the binary with an independent interpreter, on random programs. See docs/meaning-check.md."""
+"""Compares the binary with an independent interpreter, on random programs. See README.md."""
 
 import argparse
 import os

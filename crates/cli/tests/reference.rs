@@ -65,7 +65,18 @@ fn no_page_of_the_manual_is_too_long() {
 /// The journal is left out, since it describes the documents as they were.
 #[test]
 fn links_and_anchors_resolve() {
-    let folders = [".", "bench", "bench/scale", "changelog", "checks", "docs", "examples"];
+    let folders = [
+        ".",
+        "bench",
+        "bench/scale",
+        "changelog",
+        "checks",
+        "checks/history",
+        "checks/meaning",
+        "checks/replicas",
+        "docs",
+        "examples",
+    ];
     let pages: Vec<_> = folders.into_iter().flat_map(pages_in).collect();
     let broken: Vec<_> = pages.iter().flat_map(|page| broken_links(page)).collect();
     assert!(pages.len() > 20 && broken.is_empty(), "{}", broken.join("\n"));

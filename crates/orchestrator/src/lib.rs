@@ -1,7 +1,7 @@
 //! Starts engines for runs: the protocol, its client, the server and its back ends.
 //!
 //! An orchestrator carries no stream data and keeps no state on disk. After a restart, its runs and back ends tell it
-//! what exists. `docs/orchestrator.md` describes the protocol.
+//! what exists. `docs/orchestrator-protocol.md` describes the protocol.
 
 /// Tells the operator, on standard error. One that has gone away is no reason to stop.
 #[macro_export]

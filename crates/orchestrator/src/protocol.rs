@@ -306,7 +306,9 @@ mod tests {
     #[test]
     fn the_manuals_examples_are_understood() {
         let lines = |prefix| {
-            include_str!("../../../docs/orchestrator.md").lines().filter_map(move |line| line.strip_prefix(prefix))
+            include_str!("../../../docs/orchestrator-protocol.md")
+                .lines()
+                .filter_map(move |line| line.strip_prefix(prefix))
         };
         let mut sent = lines("> ");
         assert_eq!(serde_json::from_str::<Hello>(sent.next().unwrap()).unwrap().version, VERSION);
