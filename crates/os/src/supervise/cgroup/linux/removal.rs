@@ -18,6 +18,7 @@ const PREFIX: &str = "offshoot-";
 const TAG_DIGITS: usize = 16;
 /// A killed process takes a moment to leave its group.
 const REMOVALS_MAX: usize = 200;
+const UNSEEN_REMOVALS_MAX: usize = 4;
 const REMOVAL_PAUSE: Duration = Duration::from_millis(5);
 
 /// A group right below this process's own. Dropping it kills and removes all that is in it.
@@ -47,14 +48,14 @@ impl OwnGroup {
 
 impl Drop for OwnGroup {
     fn drop(&mut self) {
-        destroy(&self.path);
+        destroy(&self.path, REMOVALS_MAX);
     }
 }
 
 /// Kills what is in the groups that a dead guard named by these tags, and removes them. It blocks.
 pub fn remove_cgroups_of(tags: &RangeInclusive<u64>) {
     let groups = bases().flat_map(|base| tagged_groups(&base));
-    groups.filter(|(tag, _)| tags.contains(tag)).for_each(|(_, group)| destroy(&group.path()));
+    groups.filter(|(tag, _)| tags.contains(tag)).for_each(|(_, group)| destroy(&group.path(), REMOVALS_MAX));
 }
 
 /// The same, for all of this user's whose guard is dead.
@@ -66,7 +67,9 @@ pub fn remove_abandoned_cgroups() {
             // Its maker may have made it anew since it was opened.
             && rustix::fs::statat(&lock, "cgroup.procs", rustix::fs::AtFlags::empty()).is_ok()
         {
-            destroy(&group);
+            // Those of another process namespace can't be seen from here, and are left to a later search.
+            let tries = if kill_members(&group) { REMOVALS_MAX } else { UNSEEN_REMOVALS_MAX };
+            destroy(&group, tries);
         }
     }
 }
@@ -100,8 +103,8 @@ pub fn children(group: &Path) -> Vec<PathBuf> {
     folders(group).map(|entry| entry.path()).collect()
 }
 
-fn destroy(group: &Path) {
-    for _ in 0..REMOVALS_MAX {
+fn destroy(group: &Path, tries: usize) {
+    for _ in 0..tries {
         if !remove(group).is_err_and(|error| error.kind() == ErrorKind::ResourceBusy) {
             return;
         }
