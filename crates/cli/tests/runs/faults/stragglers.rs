@@ -8,14 +8,18 @@ fn a_duplicate_overtakes_a_straggler_and_each_attempt_keeps_its_own_log() {
     for place in ["pool(size: 3)", "engine()"] {
         let folder = Folder::new();
         // The first attempt at item 1 never ends. It prints once more when the second has begun.
+        // Too few others end before it has started for it to look slow, so the duplicate can't start first.
         let body = format!(
             r#"range(8) | each(n => sh('''
+                [ "$N" -lt 3 ] || hold others
                 [ "$N" = 1 ] || {{ echo "$N"; exit; }}
                 if [ "$(tally item)" = 1 ]; then echo stale; hold second; echo first >&2; hold never; fi
                 echo second >&2; hold duplicate; echo 1
             ''', env: {{ N: n }}, duplicate: true) on {place}, width: 3) | sh('''tally pack > /dev/null; cat''') | write("out")"#
         );
         let mut run = folder.start_body(&body, "");
+        run.until_held("second", 1);
+        folder.release("others");
         run.until_held("duplicate", 1);
         folder.release("second");
         let line = format!("logs {} each[1]", run.state);
