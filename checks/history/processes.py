@@ -93,6 +93,13 @@ def reap(awaited: set[int]) -> None:
             os.waitpid(pid, os.WNOHANG)
 
 
+def is_at_work(pid: int) -> bool:
+    """Whether any of its threads runs, or waits for a processor or a disk."""
+    with contextlib.suppress(OSError):
+        return any(_state_and_parent(int(thread))[0] in "RD" for thread in os.listdir(f"/proc/{pid}/task"))
+    return False
+
+
 def _is_ours(pid: int) -> bool:
     """Whether it is a live descendant. An ancestor may be dying meanwhile, which must not hide it."""
     for _ in range(_ANCESTRY_TRIES_MAX):

@@ -13,6 +13,7 @@ import objects
 import processes
 from background import Watchers, feed
 from observer import EVENTS, Observer, output_files, read_traces, stdout_offset
+from patience import SLOWDOWN_MAX, Patience
 from plan import Plan
 from record import STATE, History, Json, Remains, Repeat, Root
 from workloads import KIT
@@ -118,8 +119,13 @@ class Session:
         root = self.root
         if root.ended:
             return
+        patience = Patience(self.observer.binary)
         while self.running and not root.hung:
-            root.hung = self._is_hanging()
+            patience.look()
+            if self._is_hanging(patience):
+                # A slow store may have kept the observer from the events.
+                self.observer.read_events()
+                root.hung = self._is_hanging(patience) and self.running
             time.sleep(0.005)
         if root.hung:
             self.observer.ask_status()
@@ -196,7 +202,7 @@ class Session:
         """Runs the program without faults, with other outputs and the same cache."""
         program = [f"out={out}" if word == "out=out" else word for word in self._program]
         arguments = [*program, *parameters, *self._supply(0), f"--events={out}.events"]
-        return self.observer.client("run", *arguments, seconds_max=ROOT_SECONDS_MAX)[0]
+        return self.observer.client("run", *arguments, seconds_max=ROOT_SECONDS_MAX * SLOWDOWN_MAX)[0]
 
     def _launch(self, arguments: list[str], starved: bool) -> None:
         deadline = STARVED_DEADLINE_SECONDS if starved else ROOT_SECONDS_MAX
@@ -213,10 +219,11 @@ class Session:
         root.pid = self._process.pid
         feed(self._process.stdin, self.plan.workload)
 
-    def _is_hanging(self) -> bool:
+    def _is_hanging(self, patience: Patience) -> bool:
         changes = [self.observer.work_seen_at, os.path.getmtime("trace") if os.path.exists("trace") else 0]
         moved = max([self.root.started, *changes, *(fault.until for fault in self.history.faults)])
-        return time.time() > min(moved + SILENCE_SECONDS_MAX, self.root.started + ROOT_SECONDS_MAX)
+        silence, total = patience.seconds_since(moved), patience.seconds_since(self.root.started)
+        return silence > SILENCE_SECONDS_MAX or total > ROOT_SECONDS_MAX
 
     def _poll_status(self) -> None:
         with self.observer.state_lock:

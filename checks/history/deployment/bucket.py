@@ -24,7 +24,9 @@ class Bucket:
     def create(self) -> None:
         """Returns once the server stores data, which is long after it first answers."""
         self._ask("PUT", "")
-        self.put("ready", bytes(4096))
+        # A new SeaweedFS takes its first put at once, and holds up the others until it is 15 s old.
+        for _ in range(2):
+            self.put("ready", bytes(4096))
 
     def put(self, key: str, data: bytes) -> None:
         if (code := self._ask("PUT", f"/{quote(key)}", data)[0]) != http.client.OK:
