@@ -4,6 +4,9 @@ use crate::support::*;
 use offshoot_graph::{CommandOutcome::*, CommandSpec};
 use std::time::Duration;
 
+/// A job must have become the program that a message names in this time, on any machine.
+const GRACE: Duration = Duration::from_secs(4);
+
 fn script(text: &str) -> CommandSpec {
     CommandSpec { scripts: vec![0], ..exec(&[text]) }
 }
@@ -27,7 +30,7 @@ fn a_reader_of_the_commands_pipe_finishes_its_work() {
 
 #[test]
 fn a_reader_that_outlasts_the_grace_period_fails_the_command() {
-    let bench = Bench::with_grace(Duration::from_secs(1));
+    let bench = Bench::with_grace(GRACE);
     assert!(bench.failure(script("seq 10 > >(exec sleep 300)"), vec![]).contains("`sleep` still held its `stdout`"));
     for text in ["seq 10 > >(exec sleep 300)", "sleep 300 | sleep 300 & sleep 0.1"] {
         let unread = CommandSpec { read: [false; 3], ..script(text) };
@@ -67,14 +70,14 @@ fn a_background_job_finishes_the_files_that_are_kept() {
 
 #[test]
 fn a_job_that_still_writes_a_kept_file_after_the_grace_period_fails_the_command() {
-    let message = Bench::with_grace(Duration::from_secs(1)).failure(keeping("exec 3> o/a; sleep 300 &"), vec![]);
+    let message = Bench::with_grace(GRACE).failure(keeping("exec 3> o/a; sleep 300 &"), vec![]);
     assert!(message.contains("the background job that writes `o/a` was still running"), "{message}");
 }
 
 #[test]
 fn a_job_that_has_yet_to_write_after_the_grace_period_fails_the_command() {
     let script = keeping("{ sleep 300; echo late > o/a; } &");
-    let message = Bench::with_grace(Duration::from_secs(1)).failure(script, vec![]);
+    let message = Bench::with_grace(GRACE).failure(script, vec![]);
     assert!(message.contains("its background job `"), "{message}");
 }
 
@@ -101,7 +104,7 @@ fn an_output_that_is_read_is_whole_only_when_its_pipe_has_closed() {
     let late = format!("setsid sh -c \"{OUTLIVE_SHELL}; sleep 1.5; echo late\" &");
     let (outcome, record) = Bench::new().run(script(&late), vec![]);
     assert_eq!((outcome, record.stdout().as_str()), (Accepted(0), "late\n"));
-    let bench = Bench::with_grace(Duration::from_secs(1));
+    let bench = Bench::with_grace(GRACE);
     for text in ["setsid sleep 300 &", "sleep 300 &", "exec > >(wc -l); setsid sleep 300 &"] {
         for timeout in [None, Some(Duration::from_secs(600))] {
             let message = bench.failure(CommandSpec { daemons: true, timeout, ..script(text) }, vec![]);
@@ -115,12 +118,12 @@ fn an_output_may_be_held_where_no_list_of_descriptors_shows_it() {
     let hide = "import os, socket; a, b = socket.socketpair(); socket.send_fds(a, [b'x'], [1]); os.close(1)
 os.mkdir('up'); a.recv(1)";
     let spec = script(&format!("python3 -c \"{hide}\" & until [ -e up ]; do sleep 0.01; done"));
-    assert!(Bench::with_grace(Duration::from_secs(1)).failure(spec, vec![]).contains("still held its `stdout`"));
+    assert!(Bench::with_grace(GRACE).failure(spec, vec![]).contains("still held its `stdout`"));
 }
 
 #[test]
 fn a_daemon_fails_a_command_that_keeps_files_unless_that_allows_it() {
-    let bench = Bench::with_grace(Duration::from_secs(2));
+    let bench = Bench::with_grace(GRACE);
     let message = bench.failure(keeping(DAEMON), vec![]);
     assert!(message.contains("its daemon `sleep`") && message.contains("`daemons: true`"), "{message}");
     assert_eq!(bench.run(CommandSpec { daemons: true, ..keeping(DAEMON) }, vec![]).0, Accepted(0));

@@ -4,7 +4,8 @@ use crate::support::*;
 use offshoot_graph::{CommandEvent, CommandOutcome::*, CommandSpec};
 use std::time::Duration;
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+/// A command must get as far as its first wait in this time, on any machine.
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 fn timed(spec: CommandSpec) -> CommandSpec {
     CommandSpec { timeout: Some(TIMEOUT), ..spec }
