@@ -8,5 +8,5 @@ Status: fixed
   as soon as one earlier item had finished, since the `each` still held the next. So each earlier item cost a lease.
 - **Fix.** A pool in which that has happened keeps input order from then on, and also waits for items that are held: `placement/passing.rs`.
 - **Test.** `items_that_passed_others_jam_a_pool_only_once`.
-- **What remains.** [Named pools](passing-items-jam-a-named-pool.md) do not take this way. The first jam still costs a lease, and the slots of the other early items stay idle until their turn. Always keeping one lane free of such items would
+- **What remains.** The first jam still costs a lease, and the slots of the other early items stay idle until their turn. Always keeping one lane free of such items would
   save the lease. That changes the schedule of every ranked pool, and hasn't been measured.

@@ -108,7 +108,10 @@ impl Placement {
         let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.usage.is_unordered).map(|(id, _)| id));
         let are_still = pools.iter().all(|&id| self.stands_still(&self.pools[id]));
         for id in pools {
-            if are_still {
+            if self.is_jammed_by_passers(&self.pools[id]) {
+                // A shared slot would let one item through, and leave the jam for the next.
+                continue;
+            } else if are_still {
                 self.relieve(id, |_| true);
             } else if self.is_long_ago(self.pools[id].placed_at) {
                 self.relieve(id, |user| user.has_unending_supply && user.supply == Supply::Flowing);

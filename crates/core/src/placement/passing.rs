@@ -28,6 +28,13 @@ impl Placement {
         self.pools.values().any(Pool::keeps_order)
     }
 
+    /// Whether only items that have passed the first waiting one hold the pool, do nothing, and can give way.
+    pub(super) fn is_jammed_by_passers(&self, pool: &Pool) -> bool {
+        let Some(first) = self.first_waiting(pool).filter(|_| pool.by_urgency().is_some()) else { return false };
+        let has_passed = |it| self.order_in(pool, it) > self.order_in(pool, first) && self.may_restart(it);
+        self.stands_still(pool) && pool.running().next().is_some() && pool.running().all(has_passed)
+    }
+
     pub(super) fn awaits_held_item(&self, pool: &Pool, id: HandOffId) -> bool {
         let passes = |&(each, number): &(u64, u64)| self.first_held.0.get(&each).is_some_and(|&first| first < number);
         pool.keeps_order() && self.hand_offs[id].subgraph.ranked_items.iter().any(passes)

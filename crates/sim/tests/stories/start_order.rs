@@ -220,10 +220,11 @@ fn an_item_runs_on_the_free_engine_that_has_its_input() {
 /// The last four have more output than the spool takes, so they can't finish before their turn.
 #[test]
 fn items_that_passed_others_jam_a_pool_only_once() {
-    for width in [3, 6] {
+    let (unnamed, named) = (("", "pool(size: 3)"), ("let workers = pool(size: 3)\n", "workers"));
+    for ((declared, pool), width) in [(unnamed, 3), (unnamed, 6), (named, 6)] {
         let program = format!(
-            r#"random_bytes(3000, seed: 1) | chunks(100) | each(f => f.data | exec(["work-{{to_int(f.path)}}", "works_ms=100",
-                "prelude={{if to_int(f.path) > 25 {{ 100000 }} else {{ 10 }}}}"]) on pool(size: 3),
+            r#"{declared}random_bytes(3000, seed: 1) | chunks(100) | each(f => f.data | exec(["work-{{to_int(f.path)}}", "works_ms=100",
+                "prelude={{if to_int(f.path) > 25 {{ 100000 }} else {{ 10 }}}}"]) on {pool},
                 width: {width}, weight: f => if to_int(f.path) > 25 {{ 100 }} else {{ 1 }}) | write("data")"#
         );
         let story = story(&program).with(|it| {
