@@ -29,6 +29,7 @@ mod outbox;
 mod placement;
 mod plan;
 mod recorder;
+mod sieve;
 mod streams;
 mod validation;
 mod wire;

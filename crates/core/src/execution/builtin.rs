@@ -3,6 +3,7 @@
 use super::memory::JOB_BYTES;
 use super::node::Node;
 use super::recovery::Going;
+use super::sifting::Sifter;
 use super::{NodeId, State};
 use crate::budget::Charge;
 use crate::checkpoints::{self, Checkpoint, Cut, End, Pos};
@@ -24,6 +25,8 @@ const INLINE_UNFORESEEN_BYTES_MAX: u64 = 1 << 20;
 const STEPS_IN_A_ROW: usize = 4;
 /// A slow stream checkpoints this often.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// Trying a header counts towards a turn as this much data does.
+const HEADER_BYTES: u64 = 256;
 /// A built-in that defers files catches up this often, however many more there are.
 const DEFERRED_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -49,6 +52,7 @@ pub(crate) struct BuiltinRun {
     missed_barrier: bool,
     /// Whether it dropped the last reference that it came to.
     is_dropping: bool,
+    sifter: Option<Box<Sifter>>,
     /// For what the treatment keeps, and of that what it can shed.
     held: Charge,
     sheddable: Charge,
@@ -106,6 +110,38 @@ fn new_input_of_look_up(node: &Node, streams: &Streams) -> Option<StreamId> {
     Some(streams.stream_of(input)).filter(|&input| streams.head(input).provenance.is_new())
 }
 
+/// Steps that share an engine with thousands are all slow, and would checkpoint at every turn.
+fn checkpoint_interval(execution: &Execution) -> Duration {
+    CHECKPOINT_INTERVAL * (1 + execution.nodes.len() / checkpoints::CROWD_STEPS) as u32
+}
+
+fn sifter_of(node: &mut Node) -> Option<&mut Sifter> {
+    if let State::Builtin(run) = &mut node.state { run.sifter.as_deref_mut() } else { None }
+}
+
+/// Passes over the next files, if the node is a filter that would drop them. Says whether it did.
+fn sift(execution: &mut Execution, id: NodeId, reader: ReaderId) -> bool {
+    let Some(sifter) = sifter_of(&mut execution.nodes[id]) else { return false };
+    let from = execution.streams.pos(reader);
+    let (has_moved, tried) = sifter.pass_dropped_files(&mut execution.streams);
+    execution.agenda.spend(tried * HEADER_BYTES);
+    if has_moved {
+        execution.pass_news(id, reader, from);
+        execution.note_moved(id, HEADER_BYTES);
+    }
+    has_moved
+}
+
+fn puts_off_barrier(execution: &mut Execution, id: NodeId) -> bool {
+    let (now, interval) = (execution.now, checkpoint_interval(execution));
+    let sifter = sifter_of(&mut execution.nodes[id]);
+    let Some(due) = sifter.and_then(|it| it.put_off_barrier(&execution.streams, now, interval)) else { return false };
+    if execution.builtin(id).idle_checkpoint_at.replace(due) != Some(due) {
+        execution.set_alarm(due, id);
+    }
+    true
+}
+
 impl Execution {
     fn builtin(&mut self, id: NodeId) -> &mut BuiltinRun {
         let State::Builtin(run) = &mut self.nodes[id].state else { unreachable!("it is a built-in") };
@@ -131,6 +167,7 @@ impl Execution {
         if name == "read_secret_url" || (name == "read" && is_web()) {
             self.streams.note_download(self.nodes[id].outs[0]);
         }
+        let sifter = Sifter::of(self, id, &args);
         let (generation, node) = (self.outbox.new_id(), &self.nodes[id]);
         // Only what touches the world outside needs to know who it is.
         let known = cost == Cost::Blocking;
@@ -166,6 +203,7 @@ impl Execution {
             idle_checkpoint_at: None,
             missed_barrier: false,
             is_dropping: false,
+            sifter,
             held: self.budget.held.charge(0),
             sheddable: self.budget.sheddable.charge(0),
             promised: self.budget.promised.charge(0),
@@ -237,7 +275,7 @@ impl Execution {
                 if self.streams.is_download(self.streams.stream_of(reader)) {
                     self.streams.note_download(out);
                 }
-                if self.skim(id, reader, room) {
+                if sift(self, id, reader) || self.skim(id, reader, room) {
                     return Ok(true);
                 }
                 let from = self.streams.pos(reader);
@@ -248,7 +286,7 @@ impl Execution {
                         self.builtin(id).reserved = is_loading.then_some(reserved);
                         return Ok(false);
                     }
-                    Next::Barrier => return Ok(self.checkpoint_at_barrier(id, reader)),
+                    Next::Barrier => return Ok(puts_off_barrier(self, id) || self.checkpoint_at_barrier(id, reader)),
                     Next::End if self.is_cut_short(id, reader) => {
                         self.pass_news(id, reader, from);
                         self.give_failure(id, self.streams.pos(reader).end);
@@ -533,8 +571,7 @@ impl Execution {
         self.settle_outputs(id);
         self.has_worked = true;
         let (now, every) = (self.now, self.limits.checkpoint_every_bytes);
-        // Steps that share an engine with thousands are all slow, and would checkpoint at every turn.
-        let interval = CHECKPOINT_INTERVAL * (1 + self.nodes.len() / checkpoints::CROWD_STEPS) as u32;
+        let interval = checkpoint_interval(self);
         let run = self.builtin(id);
         run.moved += moved;
         let due = run.moved - run.checkpointed >= every || now >= run.checkpointed_at + interval;
@@ -556,10 +593,12 @@ impl Execution {
     fn checkpoint_if_idle(&mut self, id: NodeId) {
         let now = self.now;
         let State::Builtin(run) = &mut self.nodes[id].state else { return };
-        if run.job.is_none()
-            && run.idle_checkpoint_at.take_if(|due| *due <= now).is_some()
-            && run.moved > run.checkpointed
-        {
+        if run.job.is_some() || run.idle_checkpoint_at.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        if run.sifter.as_ref().is_some_and(|sifter| sifter.owes_barrier(&self.streams)) {
+            self.checkpoint_at_barrier(id, self.nodes[id].inputs()[0]);
+        } else if run.moved > run.checkpointed {
             self.checkpoint_builtin(id, false);
         }
     }
@@ -619,7 +658,8 @@ impl Execution {
     /// is a checkpoint.
     fn keep_items_from_here(&mut self, id: NodeId) {
         let run = self.builtin(id);
-        if run.missed_barrier || run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items()) {
+        let saves_between_items = run.treatment.as_ref().is_some_and(|treatment| treatment.saves_between_items());
+        if run.missed_barrier || saves_between_items || run.sifter.is_some() {
             return;
         }
         let node = &self.nodes[id];
@@ -672,6 +712,7 @@ impl Execution {
         }
         let has_checkpoint = self.checkpoint_builtin(id, true);
         self.builtin(id).missed_barrier = !has_checkpoint;
+        sifter_of(&mut self.nodes[id]).into_iter().for_each(|sifter| sifter.note_barrier(&self.streams, self.now));
         // A failure downstream may wait for the barrier, and an endless stream has no end to take its place.
         if has_checkpoint || (self.holds_source_back(id) && self.is_revocable_output(id)) {
             self.streams.checkpoint_barrier(self.nodes[id].outs[0], is_firm);

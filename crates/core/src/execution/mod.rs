@@ -49,6 +49,7 @@ mod saving;
 mod scope;
 mod settled;
 mod sharing;
+mod sifting;
 mod staging;
 mod stakes;
 mod stalls;

@@ -10,6 +10,7 @@
 
 mod appetite;
 mod buffer;
+mod catalogue;
 mod crowds;
 mod downloads;
 mod firmness;
@@ -315,6 +316,9 @@ impl Streams {
 
     /// The lowest offset that the stream keeps although it has been read.
     fn retained_from(&self, stream: &Stream) -> Option<u64> {
+        if stream.is_retained() || stream.may_be_copied(self.now, &self.limits) {
+            return Some(0);
+        }
         let rereads = stream.readers.iter().filter_map(|&reader| self.readers[reader].rereads_from);
         let keeps_fetched =
             stream.buffer.has_references() && stream.readers.iter().any(|&it| self.readers[it].keeps_fetched);
@@ -322,12 +326,7 @@ impl Streams {
         // It may have its place from an earlier attempt, and is then about to be sent back.
         let is_doubtful = |&it: &ReaderId| self.readers[it].check != Check::Good && !self.is_idle(it);
         let has_doubt = stream.nondeterministic && stream.readers.iter().any(is_doubtful);
-        if stream.is_retained()
-            || is_tentative
-            || has_doubt
-            || keeps_fetched
-            || stream.may_be_copied(self.now, &self.limits)
-        {
+        if is_tentative || has_doubt || keeps_fetched {
             Some(0)
         } else if stream.nondeterministic {
             rereads.min()

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use offshoot_graph::{Piece, item};
 
 /// Keeps the work of one turn short when pieces are tiny.
-const BATCH_PIECES_MAX: usize = 256;
+pub(super) const BATCH_PIECES_MAX: usize = 256;
 
 pub(crate) enum Next<T = Piece> {
     /// Each with the position after it. The reader stays where it is until it is advanced.
@@ -32,11 +32,15 @@ impl Stream {
     }
 
     /// The furthest that one look from `offset` may go.
-    fn end_of_look(&self, offset: u64) -> u64 {
-        let stop = self.barrier_after(offset).map_or(u64::MAX, |barrier| barrier.offset);
+    pub(super) fn end_of_look(&self, offset: u64) -> u64 {
+        self.barrier_after(offset).map_or(u64::MAX, |barrier| barrier.offset).min(self.end_of_attempt(offset))
+    }
+
+    /// How far the data at `offset` may be read, as that of one attempt.
+    pub(super) fn end_of_attempt(&self, offset: u64) -> u64 {
         // A new attempt's data is taken apart from what precedes it, so that it is known for news.
         let fresh_from = self.fresh_from.filter(|&fresh| fresh > offset && self.is_raw());
-        stop.min(self.marks.next_change(offset)).min(self.withheld_from()).min(fresh_from.unwrap_or(u64::MAX))
+        self.marks.next_change(offset).min(self.withheld_from()).min(fresh_from.unwrap_or(u64::MAX))
     }
 
     pub(super) fn has_barrier_for(&self, reader: &Reader) -> bool {

@@ -243,6 +243,8 @@ impl Streams {
         let stream = &mut self.streams[id];
         (stream.log, stream.withheld, stream.is_claimed) = (None, None, false);
         stream.buffer.truncate(keep.bare(), &mut self.spool.dropped);
+        stream.catalogue.take_if(|_| keep.offset == 0);
+        stream.catalogue.iter_mut().for_each(|catalogue| catalogue.cut_back(keep.offset));
         stream.marks = stream.marks.up_to(head);
         while stream.barriers.pop_back_if(|barrier| barrier.offset > keep.offset).is_some() {}
         stream.firm = stream.firm.min(keep.offset);

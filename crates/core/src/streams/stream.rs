@@ -1,6 +1,7 @@
 //! What is known of one stream, and of one of its readers. They are serialized only for [`super::stowing`].
 
 use super::buffer::Buffer;
+use super::catalogue::Catalogue;
 use super::receiving::Inbound;
 use super::sending::Sender;
 use super::stalls::Stall;
@@ -59,6 +60,8 @@ pub(super) struct Stream {
     /// Its positions are bare: they get their stamps from `marks` as they are given out.
     #[serde(skip)]
     pub buffer: Buffer,
+    #[serde(skip)]
+    pub catalogue: Option<Box<Catalogue>>,
     pub marks: Marks,
     /// Where items of an `each` ended, in order: readers checkpoint there, so that their checkpoints line up.
     pub barriers: VecDeque<Pos>,
@@ -253,6 +256,7 @@ impl Stream {
             is_claimed: false,
             withheld: None,
             buffer: Buffer::default(),
+            catalogue: None,
             marks: Marks::default(),
             barriers: VecDeque::new(),
             firm: 0,

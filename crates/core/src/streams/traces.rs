@@ -52,7 +52,7 @@ impl Streams {
     pub fn may_be_asked_before(&self, id: StreamId, offset: u64) -> bool {
         let stream = &self.streams[id];
         let retained_from = self.retained_from(stream).map_or(u64::MAX, |from| from.max(stream.needed_from));
-        retained_from.min(self.pin(id)) < offset
+        retained_from < offset || self.pin(id) < offset
     }
 
     /// Whether its data can be had again with no command, and is then the same.

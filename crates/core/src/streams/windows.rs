@@ -28,6 +28,8 @@ pub(super) struct Usage {
     pub memory: u64,
     /// Of those, what is in pages.
     pub paged: u64,
+    /// And what is in catalogues.
+    pub catalogued: u64,
     /// Bytes that a reader has yet to take, in memory or in the spool.
     pub unread: u64,
     /// Streams that take a share.
@@ -40,6 +42,7 @@ impl Usage {
     pub(super) fn replace(&mut self, old: Self, new: Self) {
         self.memory = self.memory - old.memory + new.memory;
         self.paged = self.paged - old.paged + new.paged;
+        self.catalogued = self.catalogued - old.catalogued + new.catalogued;
         self.unread = self.unread - old.unread + new.unread;
         self.flowing = self.flowing - old.flowing + new.flowing;
         self.producing = self.producing - old.producing + new.producing;
@@ -64,8 +67,9 @@ impl Streams {
         // What is on its way to another engine is in memory, even if the stream has ended and its pages are on disk.
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
         let producing = if stream.inbound.is_none() { flowing } else { 0 };
-        let usage =
-            Usage { memory: stream.buffer.memory(), paged: stream.buffer.paged_bytes, unread, flowing, producing };
+        let catalogued = stream.catalogue.as_ref().map_or(0, |catalogue| catalogue.memory());
+        let (memory, paged) = (stream.buffer.memory() + catalogued, stream.buffer.paged_bytes);
+        let usage = Usage { memory, paged, catalogued, unread, flowing, producing };
         self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
         self.account_shelf();
     }

@@ -46,6 +46,7 @@ mod setbacks;
 mod settling;
 mod settling_items;
 mod sharing;
+mod sifting;
 mod silences;
 mod staging;
 mod stale_verdicts;
