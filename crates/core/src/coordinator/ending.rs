@@ -98,11 +98,10 @@ impl Coordinator {
 
     /// Ends `main` or `finally`, for a cause within it.
     pub fn end_run(&mut self, outcome: Outcome) {
-        let is_programs_own = outcome.status == Status::Failed && (outcome.exit_code.is_some() || outcome.recurs);
         match &self.stage {
             Stage::Main { .. } if self.is_winding_up() => {}
             // Neither `resume` nor `--reuse` should have to build again because a test failed at once.
-            Stage::Main { .. } if is_programs_own && self.once.engines().is_empty() => {
+            Stage::Main { .. } if is_programs_own(&outcome) && self.once.engines().is_empty() => {
                 self.failure = Some((outcome, self.now + WINDING_UP_MAX));
                 self.direct(Directive::WindUp);
             }
@@ -178,6 +177,9 @@ impl Coordinator {
         let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
         let outcome = self.with_failed_steps(outcome);
         let was_cancelled = self.saving.take().is_some_and(|saving| saving.was_cancelled);
+        if is_programs_own(&outcome) {
+            self.direct(Directive::CloseJobs);
+        }
         match &self.stage {
             Stage::Over | Stage::Stopping { .. } => {}
             Stage::Main { has_finally: true } => self.stop_for_finally(outcome, was_cancelled),
@@ -384,6 +386,10 @@ impl Coordinator {
             self.saving.iter_mut().for_each(|saving| saving.is_overdue = true);
         }
     }
+}
+
+fn is_programs_own(outcome: &Outcome) -> bool {
+    outcome.status == Status::Failed && (outcome.exit_code.is_some() || outcome.recurs)
 }
 
 /// How a run ends if its `finally` is stopped by `cause`.

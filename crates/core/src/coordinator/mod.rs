@@ -65,6 +65,8 @@ pub(crate) enum Directive {
     /// As [`FromRoot::SaveLastOutput`].
     SaveLastOutput,
     StopMain,
+    /// The program has failed, so tell of the jobs that had finished.
+    CloseJobs,
     /// Those of an earlier root may still run.
     HoldCommands,
     LetCommandsStart,

@@ -465,6 +465,9 @@ impl Execution {
             state.accepted = state.committed.clone();
             self.wake_gates(frame);
         }
+        if frame == self.main {
+            self.jobs.note_news();
+        }
         self.review(frame);
         self.wake_each_of(frame);
         let plan = self.frames[frame].plan.clone();

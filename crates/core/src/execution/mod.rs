@@ -30,6 +30,7 @@ mod groups;
 mod guests;
 mod hand_offs;
 mod instalments;
+mod jobs;
 mod live;
 mod memory;
 mod named_pools;
@@ -67,6 +68,7 @@ mod winding_up;
 
 pub(crate) use trimming::Trimming;
 
+pub(crate) use jobs::Jobs;
 pub(crate) use saving::Storing;
 pub(crate) use stillness::OwnSteps;
 
@@ -206,6 +208,7 @@ pub(crate) struct Execution {
 
     /// Root only: the frame of `main`, and later of `finally`.
     main: FrameId,
+    jobs: Jobs,
     /// Root only: by the sink's path without keys, since every attempt stages in the same place.
     staged: BTreeMap<Path, Staged>,
     /// Root only: updates that are in `checkpoints`, but not yet in the journal.
@@ -274,6 +277,7 @@ impl Execution {
             restarting: Default::default(),
             nonce: setup.nonce,
             main: FrameId::default(),
+            jobs: Jobs::default(),
             staged: BTreeMap::new(),
             unjournalled: Vec::new(),
             tokens: Tokens::default(),
@@ -309,6 +313,7 @@ impl Execution {
     pub fn start_main(&mut self, plan: PlanId, path: Path, arguments: Vec<Value>) {
         (self.winding_up_since, self.saving) = (None, None);
         self.main = self.start_frame(plan, Parent::Run(path), arguments, &[], &[]);
+        self.jobs = Jobs::of(&self.plans, plan);
     }
 
     /// What the frame had yet to say goes with it, so that its second failure can't end what comes next.

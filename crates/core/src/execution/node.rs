@@ -513,6 +513,9 @@ impl Execution {
         let step_ran_commands = step.contents.has(Contents::COMMAND);
         self.review_shares(id);
         self.release_named_pools(id);
+        if frame == self.main {
+            self.jobs.note_news();
+        }
         self.frames[frame].unfinished -= 1;
         if self.frames[frame].unfinished == 0 {
             self.review(frame);

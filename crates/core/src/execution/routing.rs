@@ -123,6 +123,7 @@ impl Execution {
 
     /// Its own actions, and those of the parts below.
     pub fn poll_action(&mut self) -> Option<Action> {
+        super::Jobs::review(self);
         self.outbox.poll().or_else(|| self.streams.poll_action()).or_else(|| self.placement.poll_action())
     }
 

@@ -62,6 +62,11 @@ pub enum Event {
         usage: offshoot_graph::Usage,
         findings: Box<offshoot_graph::Findings<String>>,
     },
+    /// A name at the top of `main` or `finally` that has commands. Only a failure may yet be taken back.
+    JobFinished {
+        name: String,
+        failed_step: Option<String>,
+    },
 }
 
 /// Where a command or a hand-off stands in its run.

@@ -1,13 +1,14 @@
 //! A root's events tell a whole story, whatever faults it met.
 
 use super::{Check, Failure};
-use offshoot_core::Event;
+use offshoot_core::{Event, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Every engine and command that starts also ends, once.
-pub fn events(events: &[Event]) -> Result<(), Failure> {
+/// Every engine and command that starts also ends, once. A job that has succeeded fails no later.
+pub fn events(events: &[Event], outcome: &Outcome) -> Result<(), Failure> {
     let require = |holds, summary, event: &Event| Failure::unless(holds, Check::Events, summary, event);
     let (mut working, mut ended, mut running) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+    let (mut sound_jobs, job_of) = (BTreeSet::new(), |step: &str| step.split(['/', '[']).next().map(String::from));
     for event in events {
         match event {
             Event::EngineStarted { engine, parent, .. } => {
@@ -28,9 +29,13 @@ pub fn events(events: &[Event]) -> Result<(), Failure> {
             Event::CommandFinished { name, attempt, engine, .. } => {
                 require(running.remove(&(name, attempt)) == Some(engine), "a command finished unstarted", event)?;
             }
+            Event::JobFinished { name, failed_step: None } => _ = sound_jobs.insert(job_of(name)),
             _ => {}
         }
     }
+    let culprit = outcome.subgraph.as_deref().filter(|_| outcome.exit_code.is_some() || outcome.recurs);
+    let is_blameless = culprit.is_none_or(|step| !sound_jobs.contains(&job_of(step)));
+    Failure::unless(is_blameless, Check::Events, "a job failed after its success", outcome)?;
     let open = (working, running);
     Failure::unless(open.0.is_empty() && open.1.is_empty(), Check::Events, "something started and never ended", open)
 }

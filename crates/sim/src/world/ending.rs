@@ -204,7 +204,7 @@ impl World<'_> {
         (0..bystanders).for_each(|_| self.count("commands spared by losses"));
         self.check_cleaned_up(outcome)?;
         if self.record.lie.is_none() {
-            check::events(&self.effort.events)?;
+            check::events(&self.effort.events, outcome)?;
         }
         self.progress();
         if !succeeded && !is_foretold && !check::blames_once_command(outcome, self.scenario) {

@@ -18,6 +18,7 @@ mod gpus;
 mod guessing;
 mod hidden_readers;
 mod jammed_pools;
+mod jobs;
 mod linking;
 mod links;
 mod losses;

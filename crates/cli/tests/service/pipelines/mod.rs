@@ -110,6 +110,32 @@ fn a_job_whose_commands_succeed_is_not_green_if_another_of_its_steps_fails() {
 }
 
 #[test]
+fn a_job_turns_green_once_all_its_steps_are_over_and_no_sooner() {
+    let program = r#"
+        treatment main(gate: String) {
+            let held = sh('''while [ -e "$GATE.hold" ]; do sleep 0.05; done''', env: { GATE: gate }, freeze: false)
+            let first = sh("printf 1") | text()
+            let count = to_int((sh("printf 2") | text()) + (held | text()) + "x")
+            let shards = items([1, 2]) | each(n => sh("true", after: [first]))
+            let saved = if first == "1" { sh("printf 3") | write("saved") } else { 0 }
+            let broken = sh("false")
+        }"#;
+    let mut team = Team::new(Flavour::GitHub, program, &format!("{NO_POLLS}\noptions = {{ keep-going = true }}"));
+    team.start(&[]);
+    team.service.write("a.hold", "");
+    let (commit, _) = team.push("main", &[]);
+    for (job, state) in [("first", "success"), ("shards", "success"), ("saved", "success"), ("broken", "failure")] {
+        team.await_status(&commit, &format!("web (main) / {job}"), state);
+    }
+    team.await_status(&commit, "web (main) / count", "pending");
+    team.service.release("a");
+    team.await_status(&commit, "web (main)", "failure");
+    let sent = team.forge().statuses[&(commit.clone(), "web (main) / count".into())].clone();
+    assert!(sent.iter().all(|status| status["state"] != "success"), "{sent:?}");
+    assert_ne!(sent[sent.len() - 1]["state"], "pending");
+}
+
+#[test]
 fn a_push_supersedes_its_branchs_run_and_a_repeated_late_or_missing_hook_changes_nothing() {
     let mut team = Team::new(Flavour::GitHub, JOBS, NO_POLLS);
     team.start(&[]);

@@ -80,6 +80,13 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         tests: Option<offshoot_graph::Tests>,
     },
+    JobFinished {
+        name: String,
+        /// `succeeded` or `failed`.
+        outcome: Status,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        subgraph: Option<String>,
+    },
     FoldersWithheld {
         name: String,
         reason: String,
@@ -135,6 +142,10 @@ impl From<Event> for Line {
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
             Event::CommandStarted { name, attempt, engine, origin, once, thawed } => {
                 Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once, thawed }
+            }
+            Event::JobFinished { name, failed_step } => {
+                let outcome = if failed_step.is_some() { Status::Failed } else { Status::Succeeded };
+                Self::JobFinished { name, outcome, subgraph: failed_step }
             }
             Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
             Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage, findings } => {

@@ -1,9 +1,9 @@
 //! Brings a forge's statuses in line with a run. What has been sent is kept only in memory, so a new watcher sends all.
 
 use crate::model::{Run, RunStatus};
+use crate::queue::Queue;
 use crate::queue::database::{from_json, values};
 use crate::queue::watches::{Audience, Events, Watch};
-use crate::queue::{Queue, admission};
 use crate::{Error, Result};
 use offshoot_core::Status as Ending;
 use offshoot_pipelines::{Api, Jobs, State, Status, Trigger};
@@ -18,7 +18,7 @@ const DOUBT_TIME: Duration = Duration::from_secs(2);
 pub async fn tell_forge(watch: &mut Watch) -> Option<()> {
     let (queue, first) = (watch.queue.clone(), watch.run().await?);
     let (trigger, mut saved) = (first.trigger?, watch.progress::<BTreeSet<String>>().await?);
-    let mut jobs = admission::stored_program(&queue, &first.id).await.as_ref().map(Jobs::of).unwrap_or_default();
+    let mut jobs = Jobs::default();
     saved.iter().for_each(|name| jobs.begin(name));
     let (mut events, mut sent, mut is_in_doubt) = (Events::from(0), HashMap::new(), false);
     loop {
