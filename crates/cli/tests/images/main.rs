@@ -19,6 +19,7 @@ mod own_network;
 mod places;
 mod pulling;
 mod registry;
+mod services;
 mod sharing;
 mod site;
 mod store;

@@ -34,6 +34,10 @@ impl Layer {
         paths.lines().fold(Self::default(), |layer, path| layer.file(&path[1..], std::fs::read(path).unwrap()))
     }
 
+    pub fn of_archive(path: &Path) -> Self {
+        Self(std::fs::read(path).unwrap())
+    }
+
     pub fn file(self, path: &str, content: impl AsRef<[u8]>) -> Self {
         self.entry(EntryType::Regular, path, "", content.as_ref())
     }

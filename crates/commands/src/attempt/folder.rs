@@ -22,6 +22,8 @@ pub struct Folder {
     pub lasting: Option<Lasting>,
     /// Once it has started, if the attempt runs in one.
     pub container: OnceCell<Arc<Container>>,
+    /// Those of its services that have images of their own.
+    pub service_containers: std::sync::Mutex<Vec<Arc<Container>>>,
     pub mounts: OnceCell<super::mounted::Mounts>,
     is_given_away: AtomicBool,
     when_new: Option<Condition>,
@@ -32,8 +34,8 @@ pub struct Folder {
 impl Folder {
     fn at(root: PathBuf, attempt: &Attempt, lasting: Option<Lasting>, when_new: Option<Condition>) -> Self {
         let (is_given_away, guard) = (lasting.is_some().into(), attempt.guard.first_tag());
-        let (container, mounts) = Default::default();
-        Self { root, lasting, container, mounts, is_given_away, when_new, guard }
+        let (container, service_containers, mounts) = Default::default();
+        Self { root, lasting, container, service_containers, mounts, is_given_away, when_new, guard }
     }
 
     pub(super) async fn create(attempt: &Arc<Attempt>, lasting: Option<Lasting>) -> Step<Self> {
@@ -82,9 +84,10 @@ impl Folder {
     }
 
     pub async fn dispose(self, resources: &Arc<Resources>, has_ended_well: bool) {
-        let Self { root, when_new, container, mounts, is_given_away, guard, .. } = self;
-        let (own, when_new) = (resources.clone(), when_new.filter(|_| has_ended_well && !container.initialized()));
-        drop((container, mounts));
+        let Self { root, when_new, container, service_containers, mounts, is_given_away, guard, .. } = self;
+        let was_mounted = container.initialized() || !crate::runner::lock(&service_containers).is_empty();
+        let (own, when_new) = (resources.clone(), when_new.filter(|_| has_ended_well && !was_mounted));
+        drop((container, service_containers, mounts));
         if !is_given_away.into_inner() {
             resources
                 .remove_unless(root, move |root| when_new.is_some_and(|it| own.spare_folders.offer(root, it, guard)))

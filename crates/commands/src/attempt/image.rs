@@ -1,17 +1,46 @@
-//! Gets the image that an attempt runs in, and starts its container.
+//! Gets the image that an attempt or one of its services runs in, and starts its container.
 
 use super::folder::Folder;
 use super::{Attempt, KILLED, Step, trouble};
 use crate::container::cdi::Edits;
 use crate::container::{ATTEMPT_FOLDER, Container};
+use crate::runner::lock;
 use crate::shortage::Shortage;
-use offshoot_graph::CommandOutcome;
+use offshoot_graph::{CommandOutcome, Image, Service};
 use offshoot_images::Unpacked;
 use offshoot_os::supervise::is_shortage;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::Notify;
+
+/// Where one of an attempt's programs runs.
+#[derive(Clone)]
+pub struct Site<'a> {
+    pub container: Option<Arc<Container>>,
+    pub image: Option<&'a Image>,
+    /// It is a service's own container.
+    pub is_apart: bool,
+}
+
+impl<'a> Site<'a> {
+    pub(super) fn of_command(attempt: &'a Attempt, folder: &Folder) -> Self {
+        Self { container: folder.container.get().cloned(), image: attempt.spec.image.as_ref(), is_apart: false }
+    }
+
+    pub fn has_own_image(&self) -> bool {
+        self.image.is_some_and(|image| !image.is_provided)
+    }
+
+    pub fn as_seen(&self, entry: PathBuf) -> PathBuf {
+        as_seen(entry, self.container.is_some())
+    }
+}
+
+fn as_seen(entry: PathBuf, is_in_container: bool) -> PathBuf {
+    let name = entry.file_name().filter(|_| is_in_container);
+    name.map(|name| Path::new(ATTEMPT_FOLDER).join(name)).unwrap_or(entry)
+}
 
 impl Attempt {
     /// The reference of its image, if it runs in a container of its own.
@@ -29,8 +58,7 @@ impl Attempt {
 
     /// The path that its commands have for an entry of the attempt's folder, such as the working folder.
     pub(super) fn as_seen(&self, entry: PathBuf) -> PathBuf {
-        let name = entry.file_name().filter(|_| self.has_container());
-        name.map(|name| Path::new(ATTEMPT_FOLDER).join(name)).unwrap_or(entry)
+        as_seen(entry, self.has_container())
     }
 
     /// Does nothing if it needs none, or has it. No failure here is the command's own.
@@ -38,14 +66,28 @@ impl Attempt {
         if !self.has_container() {
             return Ok(());
         }
-        let start = || Box::pin(self.new_container(folder));
+        let start = || Box::pin(self.new_container(folder, self.own_image()));
         folder.container.get_or_try_init(start).await.map(|it| self.note_additions(Some(it)))
     }
 
-    async fn new_container(&self, folder: &Folder) -> Step<Arc<Container>> {
+    /// Follows the start of the command's container, whose network it shares.
+    pub(super) async fn site_for<'a>(&'a self, service: &'a Service, folder: &Folder) -> Step<Site<'a>> {
+        let Some(image) = &service.image else { return Ok(Site::of_command(self, folder)) };
+        if image.is_provided {
+            return Err(CommandOutcome::Trouble(format!(
+                "its service `{}` can't have an image, since this orchestrator gives images only to whole engines",
+                service.name
+            )));
+        }
+        let container = Box::pin(self.new_container(folder, Some(&image.reference))).await?;
+        lock(&folder.service_containers).push(container.clone());
+        Ok(Site { container: Some(container), image: Some(image), is_apart: true })
+    }
+
+    async fn new_container(&self, folder: &Folder, reference: Option<&str>) -> Step<Arc<Container>> {
         let cannot_run = |why: &dyn std::fmt::Display| {
             let advice = "With --ignore-images, commands use the machine's own programs";
-            CommandOutcome::Trouble(match self.own_image().filter(|_| !self.is_sandboxed()) {
+            CommandOutcome::Trouble(match reference.filter(|_| !self.is_sandboxed()) {
                 Some(reference) => format!("the image `{reference}` can't be run: {why}. {advice}"),
                 None => format!("it must be isolated, and its machine can't make a sandbox: {why}"),
             })
@@ -53,7 +95,7 @@ impl Attempt {
         if !cfg!(target_os = "linux") {
             return Err(cannot_run(&"only Linux has containers"));
         }
-        let image = if let Some(reference) = self.own_image() { Some(self.get_image(reference).await?) } else { None };
+        let image = if let Some(reference) = reference { Some(self.get_image(reference).await?) } else { None };
         let (asks, is_on_host) = (self.spec.has_gpus, self.resources.leave_host.get().is_some());
         let gpus = self.resources.on_disk(move || Edits::for_own_gpus(asks, is_on_host)).await;
         let gpus = gpus.map_err(|error| trouble("its container would have no GPU driver", error))?;
@@ -64,7 +106,12 @@ impl Attempt {
                 Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
                 // A guard that fails removes its engine's folders.
                 Err(_) if !self.guard.is_alive() => return Err(CommandOutcome::Lost),
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(self.lose_container().await),
+                Err(error)
+                    if error.kind() == io::ErrorKind::BrokenPipe
+                        || folder.container.get().is_some_and(|neighbour| !neighbour.stands()) =>
+                {
+                    return Err(self.lose_container().await);
+                }
                 Err(error) => return Err(cannot_run(&error)),
             }
         }
@@ -96,11 +143,13 @@ impl Attempt {
 
     /// Follows its last command.
     pub(super) async fn end_container(&self, folder: &Folder) -> Step<()> {
-        let Some(container) = folder.container.get() else { return Ok(()) };
-        let confirmed = self.confirm_image(Some(container)).await;
-        let mut shortage = Shortage::new(&self.resources.activity);
-        while let Err(error) = container.empty().await {
-            shortage.wait(&error).await?;
+        let (of_services, mut confirmed) = (lock(&folder.service_containers).clone(), Ok(()));
+        for container in of_services.iter().chain(folder.container.get()) {
+            confirmed = confirmed.and(self.confirm_image(Some(container)).await);
+            let mut shortage = Shortage::new(&self.resources.activity);
+            while let Err(error) = container.empty().await {
+                shortage.wait(&error).await?;
+            }
         }
         confirmed
     }
@@ -109,7 +158,8 @@ impl Attempt {
         let (resources, guard) = (self.resources.clone(), self.guard.clone());
         let scratch = self.resources.on_disk(move || tempfile::tempdir_in(resources.workplace(&guard)?)).await?;
         self.meter().cover(scratch.path().to_owned());
-        Container::start(self.resources.clone(), image, gpus, &folder.root, scratch.keep()).await
+        let neighbour = folder.container.get().map(|of_command| of_command.keeper);
+        Container::start(self.resources.clone(), image, gpus, &folder.root, scratch.keep(), neighbour).await
     }
 
     async fn get_image(&self, reference: &str) -> Step<Arc<Unpacked>> {

@@ -73,7 +73,8 @@ impl Attempt {
         let mut wish = wish.map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         // What one image's tools have built may look up to date to another's.
-        about.extend(spec.image.iter().flat_map(|image| image.reference.bytes()));
+        let images = spec.image.iter().chain(spec.services.iter().filter_map(|service| service.image.as_ref()));
+        about.extend(images.flat_map(|image| image.reference.bytes()));
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
         wish.caution = lock(&self.resources.doubted_steps).get(&step).copied();
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {

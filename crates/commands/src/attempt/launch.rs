@@ -2,6 +2,7 @@
 
 use super::diagnosis::Program;
 use super::folder::Folder;
+use super::image::Site;
 use super::input::{Input, Unread};
 use super::output::{Outlet, Output};
 use super::services::{PROBE, SERVICE};
@@ -104,13 +105,23 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
 }
 
 pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<Launched> {
+    launch_at(attempt, folder, &Site::of_command(attempt, folder), step, argv).await
+}
+
+pub async fn launch_at(
+    attempt: &Attempt,
+    folder: &Folder,
+    site: &Site<'_>,
+    step: usize,
+    argv: &[Bytes],
+) -> Step<Launched> {
     let (spec, work) = (&attempt.spec, folder.work());
     let needed = if spec.scripts.contains(&step) { ", which `sh` needs," } else { "" };
     let not_started = |cause: &str| {
         CommandOutcome::Failed(format!("`{}`{needed} could not be started: {cause}", String::from_utf8_lossy(&argv[0])))
     };
     let is_in_folder = argv[0].contains(&b'/') && !argv[0].starts_with(b"/");
-    let program = Program { name: argv[0].clone(), work, is_in_container: attempt.has_container() };
+    let program = Program { name: argv[0].clone(), work, is_in_container: site.container.is_some() };
     if argv[0].contains(&b'/') {
         let program = program.clone();
         attempt
@@ -125,7 +136,7 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
     let _turn = if is_brief { brief_turn } else { attempt.guard.turn_to_start().await };
     let mut shortage = Shortage::new(&attempt.resources.activity);
     while !attempt.abandoned.initialized() {
-        match try_launch(attempt, folder, (step, argv), is_brief).await? {
+        match try_launch(attempt, (folder, site), (step, argv), is_brief).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
                 if !matches!(step, SERVICE | PROBE) {
@@ -134,11 +145,11 @@ pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Byt
                 shortage.wait(&error).await?;
             }
             Err(error) if !folder.root.exists() => return Err(trouble("its folder has been removed", error)),
-            Err(_) if folder.container.get().is_some_and(|it| !it.stands()) => {
+            Err(_) if site.container.as_ref().is_some_and(|it| !it.stands()) => {
                 return Err(attempt.lose_container().await);
             }
             Err(error)
-                if let Some(image) = &spec.image
+                if let Some(image) = site.image
                     && error.kind() == io::ErrorKind::NotFound
                     && !is_in_folder =>
             {
@@ -164,7 +175,7 @@ pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
 /// The inner error is a shortage, or the system's reason for not starting the program.
 async fn try_launch(
     attempt: &Attempt,
-    folder: &Folder,
+    (folder, site): (&Folder, &Site<'_>),
     (step, argv): (usize, &[Bytes]),
     is_brief: bool,
 ) -> Step<io::Result<Launched>> {
@@ -187,12 +198,13 @@ async fn try_launch(
     let output_pipes = Vec::from_iter(written.iter().map(|(_, end)| end.identity()));
     let mut timer = Timer::new(attempt.is_sandboxed());
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
-    let mount_device = folder.mounts.get().and_then(|mounts| mounts.served.duplicate_device());
+    let mount_device =
+        folder.mounts.get().filter(|_| !site.is_apart).and_then(|mounts| mounts.served.duplicate_device());
     let launch = Launch {
         has_mount_device: mount_device.is_some(),
         is_brief,
         output_pipes: output_pipes.clone(),
-        ..describe(attempt, step, argv, folder)
+        ..describe(attempt, step, argv, folder, site)
     };
     let pipes = Pipes::new(attempt, step, named, &mut timer).and_then(|mut pipes| {
         for (number, (pipe, end)) in written.into_iter().enumerate() {
@@ -284,17 +296,17 @@ fn identifying(spec: &offshoot_graph::CommandSpec, step: usize) -> impl Iterator
     id.into_iter().chain(fence).map(|(name, value)| (name.into(), value.into()))
 }
 
-fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> Launch {
-    let (container, added) = (folder.container.get(), std::env::var(ADDED_ENV_VARIABLE).ok());
+fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder, site: &Site<'_>) -> Launch {
+    let (container, added) = (site.container.as_ref(), std::env::var(ADDED_ENV_VARIABLE).ok());
     // The machine's numbers for them then mean nothing.
     let has_only_own_gpus = attempt.is_sandboxed() && container.is_some_and(|it| !it.gpus.device_nodes.is_empty());
-    let inherited = inherited(attempt.own_image().is_some())
+    let inherited = inherited(site.has_own_image())
         .filter(|(name, _)| !(has_only_own_gpus && name == DEVICES_VARIABLE))
         .map(|(name, value)| (name.into(), Bytes::copy_from_slice(os_str_bytes(&value))));
     let locale = attempt.resources.locale.get_or_init(offshoot_os::own_locale).clone();
     let locale = locale
         .into_iter()
-        .filter(|_| attempt.own_image().is_none() && added.is_none())
+        .filter(|_| !site.has_own_image() && added.is_none())
         .map(|(name, value)| (name.into(), value.into()));
     let of_image = container.into_iter().flat_map(|container| container.variables());
     let of_image = of_image.map(|(name, value)| (name.to_owned().into(), value.to_owned().into()));
@@ -304,9 +316,9 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let own = own
         .chain(is_named.then(|| (&emit::PIPE_VARIABLE, emit::pipe_path(folder))))
         .chain(offshoot_os::TEMPORARY_VARIABLES.iter().map(|name| (name, folder.temporary())))
-        .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&attempt.as_seen(path)))));
+        .map(|(&name, path)| (name.into(), Bytes::copy_from_slice(path_bytes(&site.as_seen(path)))));
     let call_pipe = (!attempt.spec.checkpoint_files.is_empty()).then(|| {
-        let path = CallPipe::name(attempt.as_seen(checkpoint::pipe_path(folder)));
+        let path = CallPipe::name(site.as_seen(checkpoint::pipe_path(folder)));
         (checkpoint::PIPE_VARIABLE.into(), Bytes::copy_from_slice(path_bytes(&path)))
     });
     let own = own.chain(call_pipe);
@@ -315,12 +327,13 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder) -> 
     let opening = script::opening_variable(argv, &env).map(|name| (name.into(), Bytes::new()));
     // Systems differ on which folder a relative path to a program starts from.
     let program = match argv[0].contains(&b'/') {
-        true => Bytes::copy_from_slice(path_bytes(&attempt.as_seen(folder.work()).join(path_from_bytes(&argv[0])))),
+        true => Bytes::copy_from_slice(path_bytes(&site.as_seen(folder.work()).join(path_from_bytes(&argv[0])))),
         false => argv[0].clone(),
     };
     let (arguments, env) = (argv[1..].to_vec(), opening.into_iter().chain(env).collect());
     let has_stdin = attempt.gives_stdin_to(step);
-    let mount_namespace = folder.mounts.get().and_then(|mounts| mounts.served.namespace()).map(String::from);
+    let mounts = folder.mounts.get().filter(|_| !site.is_apart);
+    let mount_namespace = mounts.and_then(|mounts| mounts.served.namespace()).map(String::from);
     let folder = path_bytes(&folder.work()).to_vec();
     let spec = &attempt.spec;
     let (kept, emitted) = match spec.read[CommandOutput::Files as usize] {

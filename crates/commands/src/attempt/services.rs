@@ -1,7 +1,8 @@
 //! The programs that run beside a command: each is ready before the next starts, and they end in the opposite order.
 
 use super::folder::Folder;
-use super::launch::{Launched, launch};
+use super::image::Site;
+use super::launch::{Launched, launch_at};
 use super::rivals::Rivals;
 use super::{Attempt, KILLED, Step, trouble};
 use crate::guard::{Exit, Process, TERMINATED_STATUS};
@@ -49,17 +50,18 @@ impl Services {
     pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
         let mut started = Vec::new();
         for service in &attempt.spec.services {
+            let site = attempt.site_for(service, folder).await?;
             let (own, env, siblings) = (service.clone(), attempt.spec.env.clone(), started.clone());
             let rivals = Arc::new(attempt.resources.on_disk(move || Rivals::before_start(&own, &env, siblings)).await);
             let (signals, launched) =
-                (Arc::<Signals>::default(), start(attempt, folder, service, Author::Service).await?);
+                (Arc::<Signals>::default(), start(attempt, (folder, &site), service, Author::Service).await?);
             let pid = launched.pid;
             started.push(pid);
             let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
             self.0.push((signals.clone(), watch));
             let sign = ServiceSign::put_up(rivals.kind, pid);
             _ = signals.sign.set(sign.map_err(|error| trouble("its service could not be made known", error))?);
-            await_ready(attempt, folder, service, &signals, (rivals, pid)).await?;
+            await_ready(attempt, (folder, &site), service, &signals, (rivals, pid)).await?;
             signals.ready.set(()).ok();
             check_substitutions(attempt, folder).await?;
         }
@@ -115,7 +117,12 @@ async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
     noted.map(failed).map(CommandOutcome::Failed).map_or(Ok(()), Err)
 }
 
-async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Author) -> Step<Launched> {
+async fn start(
+    attempt: &Attempt,
+    (folder, site): (&Folder, &Site<'_>),
+    service: &Service,
+    author: Author,
+) -> Step<Launched> {
     let (program, step) = if author == Author::Probe { (&service.ready, PROBE) } else { (&service.run, SERVICE) };
     let failed = |why: &str| CommandOutcome::Failed(format!("its service `{}`: {why}", service.name));
     let argv = if program.is_script {
@@ -127,7 +134,7 @@ async fn start(attempt: &Attempt, folder: &Folder, service: &Service, author: Au
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));
     }
-    launch(attempt, folder, step, &argv).await.map_err(|outcome| match outcome {
+    launch_at(attempt, folder, site, step, &argv).await.map_err(|outcome| match outcome {
         CommandOutcome::Failed(why) => failed(&why),
         other => other,
     })
@@ -245,7 +252,7 @@ async fn log(
 /// Runs the service's `ready` until it succeeds.
 async fn await_ready(
     attempt: &Attempt,
-    folder: &Folder,
+    (folder, site): (&Folder, &Site<'_>),
     service: &Service,
     signals: &Signals,
     (rivals, pid): (Arc<Rivals>, u32),
@@ -256,7 +263,7 @@ async fn await_ready(
     while let Some(left) = patience.checked_sub(began.elapsed()) {
         let round = Instant::now();
         let (Launched { process, outputs, .. }, gone) =
-            (start(attempt, folder, service, Author::Probe).await?, SetOnce::new());
+            (start(attempt, (folder, site), service, Author::Probe).await?, SetOnce::new());
         let probe = async {
             let status = run_until(&process, at_most(left)).await;
             gone.set(()).ok();

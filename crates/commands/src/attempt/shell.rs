@@ -49,7 +49,8 @@ impl Surroundings {
         if let Some(reference) = &self.image {
             let resources = Arc::new(Resources::new(scratch.into(), Duration::ZERO));
             let image = resources.images.get(reference, None, on_pull).await?;
-            container = Some(Container::start(resources, Some(image), Default::default(), root, scratch.into()).await?);
+            container =
+                Some(Container::start(resources, Some(image), Default::default(), root, scratch.into(), None).await?);
         }
         let run = |argv: &[OsString]| self.run_in(root, container.as_ref(), argv);
         if !argv.is_empty() {

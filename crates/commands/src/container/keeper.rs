@@ -28,6 +28,7 @@ pub struct Plan {
     pub attempt_folder: Vec<u8>,
     /// If it is to be a sandbox, more of the machine's folders for that to see.
     pub exposed: Option<Vec<PathBuf>>,
+    pub neighbour: Option<u32>,
     pub gpus: Edits,
 }
 
@@ -58,7 +59,7 @@ pub fn keeper_main() -> ! {
 }
 
 fn make() -> io::Result<u32> {
-    let Plan { layers, scratch, attempt_folder, exposed, gpus } = Plan::read(io::stdin())?;
+    let Plan { layers, scratch, attempt_folder, exposed, neighbour, gpus } = Plan::read(io::stdin())?;
     let scratch = path_from_bytes(&scratch);
     let mut binds = own_program::binds(&scratch)?;
     let programs = PROGRAM_FOLDERS.map(PathBuf::from).into_iter().filter(|it| layers.is_empty() && it.exists());
@@ -72,7 +73,7 @@ fn make() -> io::Result<u32> {
     let bundle = scratch.clone();
     let finish = Box::new(move |root: &Path| hooks.iter().try_for_each(|hook| hook.run(&bundle, root)));
     let layers = layers.iter().map(|layer| path_from_bytes(layer)).collect();
-    let plan = ContainerPlan { layers, scratch, binds, fixed, drivers, devices: devices.collect(), finish };
+    let plan = ContainerPlan { layers, scratch, binds, fixed, drivers, devices: devices.collect(), neighbour, finish };
     if exposed.is_some() { become_sandbox(&plan) } else { become_container(&plan).map(|()| std::process::id()) }
 }
 

@@ -1,5 +1,5 @@
-//! An attempt's container, which its steps, services and probes share. What they write outside the attempt's folder ends
-//! with it.
+//! An attempt's container, which its steps, services and probes share, or that of a service with an image of its own. What
+//! they write outside the attempt's folder ends with it.
 
 mod additions;
 pub mod cdi;
@@ -76,18 +76,21 @@ pub struct Container {
 
 impl Container {
     /// `scratch` is an empty folder, which is removed after the container. `BrokenPipe` means that the keeper has died.
+    /// A sandbox has the network of the keeper `neighbour`, if that is given.
     pub async fn start(
         resources: Arc<Resources>,
         image: Option<Arc<Unpacked>>,
         gpus: cdi::Edits,
         attempt_folder: &Path,
         scratch: PathBuf,
+        neighbour: Option<u32>,
     ) -> io::Result<Self> {
         let plan = Plan {
             layers: image.iter().flat_map(|image| image.layers()).map(|layer| path_bytes(layer).into()).collect(),
             scratch: path_bytes(&scratch).into(),
             attempt_folder: path_bytes(attempt_folder).into(),
             gpus,
+            neighbour,
             exposed: resources.exposed.get().cloned(),
         };
         let mut command = Command::new(own_program::RUNNING);
@@ -151,7 +154,7 @@ pub fn try_sandbox(scratch: &Path, exposed: Vec<PathBuf>) -> io::Result<()> {
     let resources = Resources::new(scratch.into(), Duration::ZERO);
     _ = resources.exposed.set(exposed);
     let trial = async {
-        Container::start(resources.into(), None, Default::default(), folder.path(), own.path().into())
+        Container::start(resources.into(), None, Default::default(), folder.path(), own.path().into(), None)
             .await?
             .empty()
             .await

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 fn serving(run: &str, ready: &str, spec: CommandSpec) -> CommandSpec {
     let [run, ready] = [run, ready].map(|text| ServiceProgram { argv: vec![text.to_owned().into()], is_script: true });
-    CommandSpec { services: vec![Service { name: "s".into(), run, ready }], ..spec }
+    CommandSpec { services: vec![Service { name: "s".into(), run, ready, wanted_image: None, image: None }], ..spec }
 }
 
 #[test]

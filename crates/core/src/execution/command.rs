@@ -49,7 +49,7 @@ enum Feed {
 
 /// A `once` command is claimed at the last moment, since it can never start again afterwards.
 enum Stage {
-    /// Or its image. The runner doesn't know of it yet.
+    /// Or its services' images, and then its own. The runner doesn't know of it yet.
     AwaitingSecrets(Box<CommandSpec>),
     LayingOut,
     /// It has its files, and waits for its turn, or would only wait for its other inputs.
@@ -286,7 +286,9 @@ impl Execution {
     }
 
     fn ask_for_image(&mut self, id: NodeId) {
-        let Some(name) = self.needs_around(id).and_then(|needs| needs.image) else { return self.spawn(id) };
+        let Stage::AwaitingSecrets(spec) = &self.command(id).stage else { unreachable!("it has yet to be spawned") };
+        let of_service = spec.services.iter().find_map(|service| service.wanted_image.clone());
+        let Some(name) = of_service.or_else(|| self.needs_around(id)?.image) else { return self.spawn(id) };
         let id = self.command(id).id;
         self.outbox.tell_root(ToRoot::Image { id, name });
     }
@@ -296,6 +298,10 @@ impl Execution {
         let Stage::AwaitingSecrets(spec) = &mut self.command(id).stage else { return };
         match image {
             Err(why) => self.check(id, Err(Fault::Trouble(why))),
+            Ok(image) if let Some(service) = spec.services.iter_mut().find(|it| it.wanted_image.is_some()) => {
+                (service.wanted_image, service.image) = (None, image);
+                self.ask_for_image(id);
+            }
             Ok(image) => {
                 spec.image = image;
                 self.spawn(id);

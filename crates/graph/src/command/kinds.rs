@@ -114,6 +114,12 @@ pub struct Service {
     pub run: ServiceProgram,
     /// It is run until it succeeds.
     pub ready: ServiceProgram,
+    /// The name that the program gives for its image, until the root has said what that stands for.
+    #[serde(skip)]
+    pub wanted_image: Option<String>,
+    /// Without one, it runs where its command does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub image: Option<crate::Image>,
 }
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
@@ -208,7 +214,8 @@ pub(super) mod held {
                 is_script: program[0].as_bool(),
                 argv: Vec::from_value(&program[1]),
             });
-            Self { name: value.as_slice()[0].to_text(), run, ready }
+            let wanted_image = value.as_slice().get(3).and_then(|image| image.as_slice().first()).map(Value::to_text);
+            Self { name: value.as_slice()[0].to_text(), run, ready, wanted_image, image: None }
         }
     }
 

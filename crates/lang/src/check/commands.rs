@@ -73,23 +73,29 @@ impl Checker<'_> {
 
     pub(super) fn services(&mut self, services: Given) -> Option<Expr> {
         let refusal = |span| {
-            Diagnostic::at(span, "each service must be written out, with a name, a `run` and a `ready`")
-                .help("as in `services: (db: (run: [\"redis-server\"], ready: [\"redis-cli\", \"ping\"]))`")
+            Diagnostic::at(
+                span,
+                "each service must be written out, with a name, a `run`, a `ready` and perhaps an `image`",
+            )
+            .help("as in `services: (db: (run: [\"redis-server\"], ready: [\"redis-cli\", \"ping\"]))`")
         };
         let Source::Written(ast::Expr { kind: ExprKind::Bundle(services), .. }) = services.source else {
             return self.fail(refusal(services.span));
         };
         let services = all(services.iter().map(|(name, service)| {
             let parts = if let ExprKind::Bundle(parts) = &service.kind { &parts[..] } else { &[] };
-            let programs = ["run", "ready"].map(|wanted| parts.iter().find(|(name, _)| &*name.text == wanted));
-            let ([Some(run), Some(ready)], 2) = (programs, parts.len()) else {
+            let [run, ready, image] =
+                ["run", "ready", "image"].map(|wanted| parts.iter().find(|(name, _)| &*name.text == wanted));
+            let (Some(run), Some(ready), 2) = (run, ready, parts.len() - usize::from(image.is_some())) else {
                 return self.fail(refusal(service.span));
             };
             let [run, ready] = [run, ready].map(|(_, program)| {
                 let (is_script, argv) = self.script_or_argv(program)?;
                 Some(Expr::Record(vec![Expr::Const(Value::Bool(is_script)), argv]))
             });
-            Some(Expr::Record(vec![Expr::Const(Value::string(&*name.text)), run?, ready?]))
+            let image = self.setting(image.map(|(_, it)| Given::written(it)), &Ty::Option(Ty::String.into()));
+            let fields = [Expr::Const(Value::string(&*name.text)), run?, ready?];
+            Some(Expr::Record(fields.into_iter().chain(image?).collect()))
         }));
         services.map(Expr::List)
     }

@@ -30,6 +30,8 @@ pub struct ContainerPlan {
     pub drivers: Vec<(PathBuf, PathBuf)>,
     /// More of the machine's devices for a sandbox, each with its path there. Any other container has them all.
     pub devices: Vec<(PathBuf, PathBuf)>,
+    /// The first process of another sandbox, whose network this one is to share.
+    pub neighbour: Option<u32>,
     pub finish: Finish,
 }
 

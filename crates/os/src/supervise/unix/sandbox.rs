@@ -52,9 +52,13 @@ pub fn become_sandbox(plan: &ContainerPlan) -> io::Result<u32> {
     let users = Users::new().map_err(about("this machine doesn't let root make namespaces"))?;
     let (ready, says_ready) = io::pipe()?;
     let name_servers = NameServers::new(&fs::read_to_string("/etc/resolv.conf").unwrap_or_default());
-    match fork(libc::CLONE_NEWNS | libc::CLONE_NEWPID | libc::CLONE_NEWNET | libc::CLONE_NEWIPC)? {
+    let network = match plan.neighbour {
+        Some(neighbour) => join_network(neighbour).map(|()| 0).map_err(about("it can't join its command's network"))?,
+        None => libc::CLONE_NEWNET,
+    };
+    match fork(libc::CLONE_NEWNS | libc::CLONE_NEWPID | network | libc::CLONE_NEWIPC)? {
         Some(first) => {
-            let Err(error) = keep_network(first, &says_ready, &name_servers);
+            let Err(error) = keep_network(plan.neighbour.is_none().then_some(first), &says_ready, &name_servers);
             _ = process::kill_process(first, Signal::KILL);
             Err(about("its network can't be set up")(error))
         }
@@ -63,6 +67,15 @@ pub fn become_sandbox(plan: &ContainerPlan) -> io::Result<u32> {
             furnish(plan, &users, &name_servers, ready)
         }
     }
+}
+
+fn join_network(neighbour: u32) -> io::Result<()> {
+    let (theirs, machines) = (File::open(format!("/proc/{neighbour}/ns/net"))?, File::open("/proc/self/ns/net")?);
+    // Its id may be another process's by now.
+    if rustix::fs::fstat(&theirs)?.st_ino == rustix::fs::fstat(&machines)?.st_ino {
+        return Err(Errno::SRCH.into());
+    }
+    Ok(thread::move_into_link_name_space(theirs.as_fd(), Some(LinkNameSpaceType::Network))?)
 }
 
 /// Gives the child, or `None` in the child, which is in these new namespaces.
@@ -112,12 +125,12 @@ impl Users {
     }
 }
 
-/// Exits when this process's input ends.
-fn keep_network(first: Pid, mut says_ready: &PipeWriter, name_servers: &NameServers) -> io::Result<Infallible> {
+/// Sets up that of `first`, if it has its own. Exits when this process's input ends.
+fn keep_network(first: Option<Pid>, mut says_ready: &PipeWriter, name_servers: &NameServers) -> io::Result<Infallible> {
     thread::set_name(c"osh-network")?;
-    let stand_ins = network::connect(first, || name_servers.listen())?;
+    let stand_ins = first.map(|first| network::connect(first, || name_servers.listen())).transpose()?;
     tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build()?.block_on(async {
-        stand_ins.into_iter().try_for_each(|it| it.serve())?;
+        stand_ins.into_iter().flatten().try_for_each(|it| it.serve())?;
         // The answer is now the first process's to give, and its death must end the pipe.
         rustix::stdio::dup2_stdout(File::create("/dev/null")?)?;
         says_ready.write_all(&[1])?;
