@@ -28,6 +28,7 @@ pub use reader::{Body, Entry, Seen, Sighting, TreeReader, way_between};
 pub use remove::remove_tree;
 pub use unpacked::path_hash;
 pub use walk::{Found, KEY_BYTES_MAX, LinkGuard, Walk, leads_nowhere};
+pub use wildcard::matches as name_matches;
 pub use writer::{TreeWriter, hard_link, lost_first_name};
 
 use std::io;

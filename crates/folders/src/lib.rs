@@ -5,12 +5,14 @@
 //! versions share, and of which the host's store has copies. A machine that has run the step also keeps the folders laid
 //! out in a `slot`. The version alone says what is right: nothing on a machine is used without being compared with it.
 //!
-//! Tools write their working path into what they build, so each path that a step runs at has versions of its own.
+//! Tools write their working path into what they build, so each path that a step runs at has versions of its own. In a
+//! container that path is the same in every slot.
 //! No trouble here fails a command. It only starts without its folders.
 
 mod blobs;
 mod choice;
 mod dating;
+mod names;
 pub mod parallel;
 mod products;
 mod protocol;

@@ -14,7 +14,8 @@ const NAMED_MAX: usize = 5;
 /// Names the first few in `root`, each by its outermost new folder. `None` if there are none. What is `accounted` for doesn't count,
 /// and nor do the command's `pipes`.
 pub fn find(root: &Path, wish: &Wish, accounted: [&Tree; 3]) -> io::Result<Option<String>> {
-    let known = accounted.iter().flat_map(|tree| tree.iter().map(|(path, _)| path)).chain(&wish.folders);
+    let (names, roots) = (&wish.names, wish.names.roots_in(root)?);
+    let known = accounted.iter().flat_map(|tree| tree.iter().map(|(path, _)| path)).chain(&roots);
     let ways = BTreeSet::from_iter(known.flat_map(|path| ancestors(path).skip(1)));
     let is_own_pipe =
         |path: &Bytes| wish.command.pipes.iter().any(|name| path.strip_prefix(b"work/") == Some(name.as_bytes()));
@@ -27,15 +28,14 @@ pub fn find(root: &Path, wish: &Wish, accounted: [&Tree; 3]) -> io::Result<Optio
         for child in children {
             let (kind, name) = child.and_then(|it| Ok((it.file_type()?, it.file_name())))?;
             let path = Bytes::from([&folder[..], b"/", offshoot_os::os_str_bytes(&name)].concat());
-            let (is_accounted, holder) = (accounted.iter().any(|tree| tree.get(&path).is_some()), wish.holder(&path));
+            let (is_accounted, holder) = (accounted.iter().any(|tree| tree.get(&path).is_some()), names.holder(&path));
             if !kind.is_dir() {
                 // A named folder must be a folder, and a version has no pipes, sockets or devices.
-                let is_saved = holder.is_some_and(|(named, _)| *named != path || !wish.folders.contains(&path))
-                    && (kind.is_file() || kind.is_symlink());
-                let is_trusted = holder.is_some_and(|(named, is_dependency)| is_dependency && *named != path);
+                let is_saved = holder.is_some() && !names.is_root(&path) && (kind.is_file() || kind.is_symlink());
+                let is_trusted = holder.is_some_and(|(named, is_dependency)| is_dependency && named != path);
                 strays.extend((!is_saved && !is_trusted && !is_accounted && !is_own_pipe(&path)).then_some(path));
             } else if holder.is_some() || is_accounted || ways.contains(&path) {
-                unlisted.extend(wish.may_hold_stamps(&path).then_some(path));
+                unlisted.extend(names.may_hold_stamps(&path).then_some(path));
             } else {
                 strays.insert(path);
             }

@@ -67,12 +67,11 @@ impl Tree {
         self.parts().map(|part| u64::from(part.chunk.len)).sum()
     }
 
-    /// Whether it can be laid out without leaving `folders`.
-    pub fn is_within(&self, folders: &[Bytes]) -> bool {
+    /// Whether it can be laid out without leaving the outermost named folders.
+    pub fn is_within(&self, is_root: impl Fn(&Bytes) -> bool) -> bool {
         let is_folder = |path| self.get(&path).is_some_and(|entry| entry.content == Content::Folder);
         self.iter().all(|(path, _)| {
-            offshoot_filetree::check_relative(path).is_ok()
-                && (folders.contains(path) || parent(path).is_some_and(is_folder))
+            offshoot_filetree::check_relative(path).is_ok() && (parent(path).is_some_and(is_folder) || is_root(path))
         })
     }
 }

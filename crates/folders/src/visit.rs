@@ -45,7 +45,7 @@ pub struct Visit {
     slot: Slot,
     wish: Wish,
     maker: Maker,
-    /// A hash of the step and the slot's path.
+    /// A hash of the step and the path that its command sees.
     path: Digest,
     line: Box<Line>,
     store: Store,
@@ -130,8 +130,10 @@ impl Visit {
             Err(holder) => return Ok(Err(holder)),
         };
         slot.note_drops(drops)?;
-        let path = blake3::keyed_hash(&key, offshoot_os::path_bytes(&slot.folder.canonicalize()?)).into();
+        let seen = if wish.command.has_container { PathBuf::new() } else { slot.folder.canonicalize()? };
+        let path = blake3::keyed_hash(&key, offshoot_os::path_bytes(&seen)).into();
         let cache = named.and_then(|()| match line(Request::Open { path }) {
+            _ if wish.command.may_be_mistaken => Err("an earlier item may have had the same label".into()),
             Ok(Reply::Opened(opened)) => opened,
             other => Err(unreadable(other)),
         });
@@ -218,7 +220,7 @@ impl Visit {
             let latest = names.iter().map(|&name| inputs[name].time).max().expect("it has names");
             names.iter().for_each(|&name| inputs.get_mut(name).expect("it was scanned").time = latest);
         }
-        for folder in &self.wish.folders {
+        for folder in &self.wish.names.roots_in(&self.slot.kept())? {
             move_folder(&self.slot.kept(), &root, folder).map_err(about(folder))?;
         }
         for (path, input) in inputs.iter() {
@@ -264,13 +266,13 @@ impl Visit {
         let (names, versions): (Vec<_>, Vec<_>) =
             self.versions()?.into_iter().map(|(scope, id, version)| ((scope, id), version)).unzip();
         *chosen = Some(names[0].1);
-        let (carrier, folders) = (self.carrier(), &self.wish.folders);
+        let (carrier, folders) = (self.carrier(), &self.wish.names);
         let Choice { index, mut objection, has_new_input, .. } =
             choice::nearest(&versions, inputs, &self.maker, |page| carrier.page(page))?.ok_or_else(damaged)?;
         let ((scope, id), version) = (names[index], &versions[index]);
         *chosen = Some(id);
-        let mut start_empty_for = |objection: &Option<String>| match (objection, self.wish.dependencies().next()) {
-            (Some(why), None) => {
+        let mut start_empty_for = |objection: &Option<String>| match (objection, folders.has_dependencies()) {
+            (Some(why), false) => {
                 *chosen = None;
                 Err(io::Error::other(why.clone()))
             }
@@ -283,7 +285,9 @@ impl Visit {
             objection.get_or_insert("`emit` would lack the files that aren't made again".into());
         }
         start_empty_for(&objection)?;
-        let mut whole = Some(carrier.tree(&version.kept)?).filter(|it| it.is_within(folders)).ok_or_else(damaged)?;
+        let mut whole = Some(carrier.tree(&version.kept)?)
+            .filter(|it| it.is_within(|path| folders.is_root(path)))
+            .ok_or_else(damaged)?;
         let earlier = carrier.tree(&Vec::from_iter(version.inputs.iter().map(|(page, _)| *page)))?;
         let (products, made) = (&self.wish.command.products, carrier.tree(&version.given)?);
         let can_run_again = self.wish.command.can_run_again;
@@ -291,7 +295,7 @@ impl Visit {
         let lacking = Expected::all(&made, inputs, &products.withheld_from(&whole, inputs, false), false);
         if let Some(path) = products.first_needed(&lacking) {
             let why = format!("they were made with {}, which doesn't come back", shown(path));
-            if objection.is_none() && !self.wish.trusts_all() {
+            if objection.is_none() && !self.wish.names.are_all_dependencies() {
                 self.tell_root(format!("{why}. Build it inside them, and name it in full in `keep`"));
             }
             objection.get_or_insert(why);
@@ -326,9 +330,9 @@ impl Visit {
         }
         if objection.is_some() {
             wanted = products.withheld_from(&whole, inputs, true);
-            wanted = self.wish.dependencies_in(&wanted, &earlier);
+            wanted = folders.dependencies_in(&wanted, &earlier, inputs);
             // An installer may not notice that a part of them is missing.
-            let dependencies = self.wish.dependencies_in(&whole, &earlier);
+            let dependencies = folders.dependencies_in(&whole, &earlier, inputs);
             if wanted.len() < dependencies.len() {
                 wanted = Tree::default();
             }
@@ -357,14 +361,16 @@ impl Visit {
 
     /// As [`restore::restore`], in the slot.
     fn lay_out(&self, trees: [&Tree; 2], carrier: &Carrier<'_>, entries_max: usize) -> io::Result<()> {
-        let (kept, folders, mut hashes) = (self.slot.kept(), &self.wish.folders, self.slot.hashes());
+        let (kept, names, mut hashes) = (self.slot.kept(), &self.wish.names, self.slot.hashes());
         let is_read = |last| self.cache.as_ref().is_ok_and(|cache| cache.scopes.contains(&last));
         self.slot.sift(&mut hashes, self.slot.last_scope().is_some_and(is_read))?;
-        let found = match hashes.scan_kept(&kept, folders, entries_max) {
+        let found = match names.roots_in(&kept).and_then(|roots| hashes.scan_kept(&kept, &roots, entries_max)) {
             Ok(found) => found,
             Err(_) => remove_tree(&kept).map(|()| Tree::default())?,
         };
-        folders.iter().filter_map(parent).try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
+        let mut ways =
+            trees[0].iter().filter_map(|(path, _)| parent(path).filter(|above| trees[0].get(above).is_none()));
+        ways.try_for_each(|above| fs::create_dir_all(on_disk(&kept, &above)))?;
         restore::restore(&kept, found, trees, &mut hashes, carrier)?;
         if !self.slot.await_tick() {
             hashes = Hashes::default();
@@ -413,7 +419,7 @@ impl Visit {
         drop(input_hashes);
         let given = self.wish.command.products.list(&root, self.entries_max)?;
         let withheld = self.note_strays(&inputs, &given)?;
-        if let (Some(why), None) = (&withheld, self.wish.dependencies().next()) {
+        if let (Some(why), false) = (&withheld, self.wish.names.has_dependencies()) {
             return Ok(why.clone());
         }
         let kept = self.put_away(self.entries_max.saturating_sub(inputs.len()))?;
@@ -438,7 +444,7 @@ impl Visit {
 
     /// Says why its `cache_folders` won't come back, if it has left any, and has the root say so too.
     fn note_strays(&mut self, inputs: &Tree, given: &Tree) -> io::Result<Option<String>> {
-        if self.wish.trusts_all() || self.wish.command.emits {
+        if self.wish.names.are_all_dependencies() || self.wish.command.emits {
             return Ok(None);
         }
         let checkpoints = self.wish.command.products.list_checkpoints(&self.root(), self.entries_max)?;
@@ -463,12 +469,10 @@ impl Visit {
         self.kept_bytes = u64::MAX;
         remove_tree(&self.slot.kept())?;
         fs::create_dir(self.slot.kept())?;
-        self.wish
-            .folders
-            .iter()
-            .try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))?;
+        let roots = self.wish.names.roots_in(&self.root())?;
+        roots.iter().try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))?;
         let mut hashes = self.slot.hashes();
-        let kept = hashes.scan_kept(&self.slot.kept(), &self.wish.folders, entries_max)?;
+        let kept = hashes.scan_kept(&self.slot.kept(), &roots, entries_max)?;
         self.slot.hand_hashes_on(hashes, self.is_hurried)?;
         self.kept_bytes = kept.bytes();
         Ok(kept)
@@ -482,7 +486,7 @@ impl Drop for Visit {
         let bytes_max = self.cache.as_ref().map_or(0, |cache| cache.bytes_max);
         let stays = is_put_away
             && !self.is_dropped
-            && !self.wish.folders.is_empty()
+            && !self.wish.folders().is_empty()
             && bytes_max > 0
             && self.kept_bytes <= bytes_max;
         if !stays || self.slot.clear_command().and_then(|()| self.slot.leave(self.kept_bytes)).is_err() {

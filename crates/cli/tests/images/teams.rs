@@ -295,6 +295,45 @@ fn commands_work_in_a_sandbox_as_they_do_outside() {
 }
 
 #[test]
+#[ignore = "needs root, nft, docker-registry, a static busybox and PostgreSQL"]
+fn a_service_in_an_image_has_its_commands_sandboxed_network() {
+    let mut teams = Teams::new();
+    let home = crate::services::push_postgres(&teams.site);
+    let options = format!("--orchestrator {}", teams.add_host(&format!("--isolate --expose {home}")));
+    // The machine's own is taken.
+    let _taken = TcpListener::bind("0.0.0.0:5432").unwrap();
+    let query = crate::services::QUERY.replace("psql", &format!("{home}/bin/psql"));
+    let both = format!("range(2) | each(n => {query} on engine())");
+    assert_eq!(teams.site.output(&both, &options), "42\n42\n");
+}
+
+#[test]
+#[ignore = "needs root, nft, docker-registry and a static busybox"]
+fn pull_requests_that_overlap_in_sandboxes_all_start_from_mains_folders_and_no_others() {
+    let mut teams = Teams::new();
+    teams.serve("--expose $HERE/tools");
+    let body = r#"sh('''mkdir -p SAME; echo SCOPE >> SAME/scopes; echo "holds $(xargs < SAME/scopes)." >&2
+        until [ -e "$HERE/tools/go" ]; do sleep 0.05; done''', cache_folders: ["SAME"], same_path: SAME) on engine()"#;
+    for same_path in ["false", "true"] {
+        let submit = |team, scope: &str| {
+            let body = body.replace("SCOPE", scope).replace("SAME", same_path);
+            let run = teams.submit(team, &body, &format!("--cache-scope {scope} --cache-from main"));
+            let said = wait_for(|| Some(run.log().split_once("holds ")?.1.split_once(".\n")?.0.to_owned()));
+            (run, said)
+        };
+        teams.site.shell("touch tools/go");
+        submit("red", "main").0.ends_with(0);
+        teams.site.shell("rm tools/go");
+        let runs = [("red", "one"), ("red", "two"), ("blue", "three")].map(|(team, scope)| submit(team, scope));
+        teams.site.shell("touch tools/go");
+        let said = runs.map(|(run, said)| (run.ends_with(0), said).1);
+        assert_eq!(said, ["main one", "main two", "three"]);
+        let (run, said) = submit("red", "main");
+        assert_eq!((run.ends_with(0), said).1, "main main");
+    }
+}
+
+#[test]
 #[ignore = "needs root, nft, docker-registry and a static busybox"]
 fn a_command_whose_network_is_killed_runs_again() {
     let mut teams = Teams::new();
@@ -306,7 +345,10 @@ fn a_command_whose_network_is_killed_runs_again() {
     let run = teams.site.start(&teams.filled(&body), &format!("{options} --events events"));
     wait_for(|| teams.asked.lock().unwrap().pop());
     let host = teams.servers[1].id();
-    teams.site.shell(&format!("kill -9 $(pgrep -x osh-network -P $(pgrep -d , -P {host})); touch tools/go"));
+    teams.site.shell(&format!(
+        "relay=$(pgrep -x osh-network -P $(pgrep -d , -P {host})); kill -9 $relay
+        while [ -L /proc/$relay/fd/0 ]; do sleep 0.02; done; touch tools/go"
+    ));
     run.ends_with(0);
     assert_eq!(teams.site.text("out"), "0");
     assert_eq!(teams.site.shell("grep -c command_started events"), "2\n");

@@ -28,7 +28,7 @@ pub struct Lasting {
 }
 
 /// It blocks.
-fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command, String> {
+fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale, has_container: bool) -> Result<Command, String> {
     let locale = Vec::from_iter(locale.iter().filter(|(name, _)| offshoot_os::is_of_locale(name)));
     let steps = Vec::from_iter(spec.step_settings.iter().map(|step| (step.is_wanted, step.when, &step.env)));
     let provided = Machine::default().provides(spec);
@@ -41,6 +41,8 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale) -> Result<Command,
         has_streams: spec.stdin || !spec.pipes.is_empty(),
         pipes: spec.pipes.clone(),
         emits: !spec.emit.is_empty(),
+        has_container,
+        may_be_mistaken: spec.may_be_mistaken,
         // Another attempt would carry on from this one's checkpoint, or hide its failure.
         can_run_again: !spec.once && !spec.live && spec.checkpoint_files.is_empty() && !gives_files_of_failure,
         products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint_files])?,
@@ -65,10 +67,10 @@ impl Attempt {
             return Ok(None);
         };
         let (spec, locale) = (&self.spec, self.resources.locale.get_or_init(offshoot_os::own_locale));
-        let (name, _item_numbers) = about.0.rsplit_once(" [").unwrap_or((&about.0, ""));
+        let (name, _namesakes) = about.0.rsplit_once(" [").unwrap_or((&about.0, ""));
         let folders = [&spec.cache_folders[..], &spec.dependency_folders];
         let (own, locale) = (self.clone(), locale.clone());
-        let command = on_thread(move || describe(&own.spec, &locale)).await;
+        let command = on_thread(move || describe(&own.spec, &locale, own.has_container())).await;
         let wish = command.and_then(|command| Wish::new(name.into(), folders, spec.same_path, command));
         let mut wish = wish.map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");

@@ -211,8 +211,9 @@ impl Execution {
             (request.name, request.needs) =
                 (self.node_name(id), self.needs_around(id).map(offshoot_graph::Needs::keyed));
         } else if spec.same_path || !spec.cache_folders.is_empty() {
-            // Items may have one label.
-            let name = format!("{} {:?}", self.node_name(id), self.item_numbers(id));
+            let ordinals = super::each::namesakes::ordinals(self, id);
+            let name = format!("{} {:?}", self.node_name(id), ordinals.numbers);
+            spec.may_be_mistaken = ordinals.may_be_low;
             spec.step = Some((name, self.needs_around(id).map(offshoot_graph::Needs::keyed)).into());
         }
         spec.hidden = self.secrets.values();

@@ -10,6 +10,7 @@ mod keeping;
 mod lead;
 mod lineage;
 mod linking;
+pub(super) mod namesakes;
 pub(super) mod nearness;
 mod opening;
 mod parking;
@@ -62,6 +63,7 @@ pub(crate) struct Each {
     lead: lead::Lead,
     /// If its items may start in any order.
     ranking: Option<Box<ranking::Ranking>>,
+    namesakes: Option<Box<namesakes::Namesakes>>,
     /// The latest item to have reached a pool that keeps the commands to `width` itself.
     in_pool: Option<u64>,
     /// The number of the first item that isn't done. Those after it run ahead.
@@ -234,6 +236,7 @@ impl Execution {
             parking: Default::default(),
             lead: lead::Lead::new(width, node.step().contents),
             ranking: ranking::Ranking::of(self, id, width),
+            namesakes: namesakes::Namesakes::of(self, id, head),
             in_pool: None,
             front: head,
             filling: None,

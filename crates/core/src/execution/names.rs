@@ -136,6 +136,7 @@ impl Execution {
             path: self.body_path(id),
             name: name_within(self, id),
             items: self.item_numbers(id),
+            ordinals: super::each::namesakes::ordinals(self, id),
             waits_for: self.dependencies_to_send(id),
             needs: super::outgrowing::needs_of(self, id),
             larger_memories: super::outgrowing::sizes_left(self, id),

@@ -328,6 +328,7 @@ pub(crate) struct Place {
     pub name: String,
     /// The numbers of the enclosing items, outermost first.
     pub items: Vec<u64>,
+    pub ordinals: Ordinals,
     /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
     /// The sizes that its `memory` has left.
@@ -339,6 +340,15 @@ pub(crate) struct Place {
     pub is_revocable: bool,
     /// For events: what it waited for to begin, and then what each of its inputs comes from.
     pub waits_for: Vec<Option<Vec<crate::Dependency>>>,
+}
+
+/// What tells the items around a step from others with the same names.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ordinals {
+    /// Outermost first: how many earlier items had its label, or its number if its `each` gives none.
+    pub numbers: Vec<u64>,
+    /// Whether an `each` hasn't counted all earlier items, as when it has started from a checkpoint.
+    pub may_be_low: bool,
 }
 
 /// An attempt at a command that has just started.

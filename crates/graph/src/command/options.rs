@@ -105,6 +105,9 @@ macro_rules! options {
             pub shared_tree: Option<SharedTree>,
             /// Its name and what it asks of its engine, if it has `cache_folders` or `same_path`.
             pub step: Option<Box<(String, Option<crate::Needs>)>>,
+            /// Whether that may also be the name of another item's step.
+            #[serde(skip)]
+            pub may_be_mistaken: bool,
             /// What it asks of its engine, and is held to.
             #[serde(serialize_with = "crate::Limits::leave_out")]
             pub limits: crate::Limits,

@@ -42,6 +42,40 @@ fn items_with_one_label_have_their_own_cache_folders() {
 }
 
 #[test]
+fn a_labelled_item_keeps_its_cache_folders_when_its_place_in_the_list_changes() {
+    for place in ["", "on engine()"] {
+        let folder = Folder::new();
+        let run = |kinds: &str| {
+            let body = format!(
+                r#"items(split("{kinds}", " ")) | each(kind => sh('''
+                    mkdir -p env; echo $KIND >> env/kinds; xargs < env/kinds
+                ''', env: {{ KIND: kind }}, cache_folders: ["env"]) {place}, label: kind => lower(kind)) | stdout()"#
+            );
+            folder.write("p.flow", format!("treatment main() {{{body}\n}}"));
+            folder.start_file("p.flow", "--scratch scratch").succeeds().text().to_owned()
+        };
+        assert_eq!([run("a b B"), run("c b a B")], ["a\nb\nB\n", "c\nb b\na a\nB B\n"]);
+    }
+}
+
+#[test]
+fn a_labelled_item_never_gets_its_namesakes_cache_folders_after_a_resume() {
+    let body = r#"
+        items(["a", "b"]) | each(kind => sh('''
+            [ $KIND = a ] || [ -e "$GO" ] || { until [ -e "$OUT/a" ]; do sleep 0.05; done; exit 1; }
+            mkdir -p env; echo $KIND >> env/kinds; cp env/kinds $KIND
+        ''', env: { KIND: kind, GO: "HERE/go", OUT: "HERE/out" }, cache_folders: ["env"], keep: [kind]).files,
+        label: kind => "same", width: 1) | write_files("out")"#;
+    let folder = Folder::new();
+    let here = folder.path("").display().to_string();
+    folder.write("p.flow", format!("treatment main() {{{}\n}}", body.replace("HERE/", &here)));
+    let state = folder.start_file("p.flow", "--scratch scratch").ends("failed").state;
+    folder.write("go", "");
+    folder.resume(&state, "--scratch scratch").succeeds();
+    assert_eq!(folder.text("out/b"), "b\n");
+}
+
+#[test]
 fn checkouts_share_a_cached_result_only_if_their_ties_are_the_same() {
     for option in ["files", "shared"] {
         let folder = Folder::new();

@@ -379,7 +379,7 @@ fn same_path_holds_on_any_machine_and_a_second_run_waits_for_it() {
 #[test]
 fn a_name_that_leaves_the_folder_fails_the_step_and_a_link_is_not_followed() {
     let folder = Folder::new();
-    for name in ["../up", "/tmp", ".", "*/node_modules"] {
+    for name in ["../up", "/tmp", ".", "target/**", "*/../.."] {
         start(&folder, &format!(r#"sh("true", cache_folders: ["{name}"])"#), "")
             .ends("failed")
             .assert_says("cache_folders");

@@ -80,6 +80,34 @@ fn only_dependencies_stay_when_a_source_has_gone() {
 }
 
 #[test]
+fn wildcards_name_the_folders_of_every_package_and_a_removed_packages_stay_away() {
+    const BODY: &str = r#"sh('''find . -mindepth 1 ! -name '?' -printf '%P\n' | sort | xargs
+            for it in . p/*; do mkdir -p $it/modules/.cache; echo >$it/modules/own; echo >$it/modules/.cache/built; done''',
+        files: read_files("src/**"), cache_folders: ["**/modules/.cache"], dependency_folders: ["modules", "p/*/modules"])
+        on engine() | stdout()"#;
+    let folder = sources();
+    ["src/p/x/a", "src/p/y/a"].into_iter().for_each(|name| folder.write(name, ""));
+    let found = |packages: &[&str], names: &[&str]| {
+        let paths = packages.iter().flat_map(|package| names.iter().map(move |name| format!("{package}modules{name}")));
+        assert_eq!(start(&folder, BODY, "").succeeds().text().trim(), Vec::from_iter(paths).join(" "));
+    };
+    found(&[], &[]);
+    found(&["", "p/x/", "p/y/"], &["", "/.cache", "/.cache/built", "/own"]);
+    fs::rename(folder.path("src/p/y"), folder.path("src/p/z")).unwrap();
+    found(&["", "p/x/"], &["", "/own"]);
+    change_machine(&folder, "first", "second");
+    found(&["", "p/x/", "p/z/"], &["", "/.cache", "/.cache/built", "/own"]);
+}
+
+#[test]
+fn a_wildcard_follows_no_link_and_takes_no_file() {
+    const BODY: &str = r#"sh('''ls; mkdir -p real.d/x; ln -s real.d link.d; echo >file.d''', dependency_folders: ["*.d", "*/x"])
+        | stdout()"#;
+    let folder = Folder::new();
+    assert_eq!([(); 2].map(|()| start(&folder, BODY, "").succeeds().text().to_owned()), ["", "real.d\n"]);
+}
+
+#[test]
 fn a_pull_request_starts_from_mains_folders_and_results_and_changes_neither() {
     let folder = sources();
     let script = format!("{COUNT}; test -e target/large || head -c 2000000 /dev/urandom >target/large");

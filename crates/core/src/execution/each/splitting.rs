@@ -1,6 +1,6 @@
 //! Reads the stream of items, and starts a frame for each.
 
-use super::{Item, Join, Keeper, ranking};
+use super::{Item, Join, Keeper, namesakes, ranking};
 use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
@@ -136,6 +136,7 @@ impl Execution {
         };
         let read = start.after(&piece);
         self.streams.advance(reader, Pos { mark, provenance, ..read });
+        namesakes::note(self, id, &value);
         match is_linked {
             true => return self.add_linked_item(id, &value, &piece),
             false => self.start_item(id, start, value, &piece),
