@@ -22,6 +22,7 @@ path = "lib.rs"
 [dependencies]
 ripgrep = "={VERSION}"
 [workspace]
+resolver = "3"
 """
 PROGRAM = """treatment main(source: String, script: String, out: String) {
     exec(["sh", "-ec", script], files: read_files("{source}/**"), cache_folders: ["target"]) on engine() | write(out)
