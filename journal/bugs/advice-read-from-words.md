@@ -8,4 +8,5 @@ Summary: Two kinds of advice after a failure are chosen by a message's words, so
 - **How it shows.** A new run is advised if the message has "Start a new run", and the names for `--again` are cut out of the message, also by
   the page. Only the advice can be wrong.
 - **What it needs.** A kind of `Fault` that survives the registrar, the exchange of blobs and a refused `resume`, and the names in `Outcome`.
+  A held or uncaught `Failure` would need both too. `Outcome::recurs` can't stand in, since it also decides whether a service waits and resumes.
 - **Test.** None yet.

@@ -91,7 +91,7 @@ pub trait Publisher: Send {
         None
     }
 
-    /// Where its output goes, if [`wake`] can make it again from that and its staging.
+    /// Where its output goes, if `wake` can make it again from that and its staging.
     fn resting_place(&self) -> Option<&Path> {
         None
     }

@@ -1,5 +1,5 @@
 //! `write_files`: stages numbered bodies and a manifest in a hidden folder, and renames each body when it is
-//! acknowledged, unless all can go in one [`shape`]. The manifest's lock covers the folder.
+//! acknowledged, unless all can go in one `shape`. The manifest's lock covers the folder.
 
 use crate::batch::{Batch, staged_mode};
 use crate::layout::{LastFolder, Layout, body_in, is_staged};

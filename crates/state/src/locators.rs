@@ -2,7 +2,7 @@
 //!
 //! | Bytes | Content |
 //! |---|---|
-//! | 1 | [`BYTES`] or [`LOCATOR`] |
+//! | 1 | `BYTES` or `LOCATOR` |
 //! | 4 | The length of the rest, little-endian |
 //! | The rest | Bytes of the body, or a [`Locator`] in postcard |
 //!

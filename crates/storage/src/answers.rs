@@ -39,7 +39,7 @@ impl Store {
 }
 
 /// A question that gives nothing gets 0.
-pub fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
+pub(crate) fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
     let (root, done) = (store.root()?, |()| 0);
     let number: u64 = match question {
         Question::Reads(objects) => register_reads(root, objects).map(done)?,

@@ -336,6 +336,26 @@ impl Store {
         offshoot_sources::snapshot::snapshot(&self.for_sources(), id)
     }
 
+    /// As [`Self::compact`], for a run that needs nothing more. What it recorded as it began can be revised too.
+    pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let root = self.root()?;
+        let revise = |summary: &mut Summary| {
+            summary.secrets = None;
+            if let Some(header) = &mut summary.header {
+                revise_run(&mut header.run);
+            }
+        };
+        let compact = || root.journal.compact_and_revise([last_record], None, revise);
+        if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
+    }
+
+    /// False if the root finds that an upload has gone which one of these states of sinks names.
+    pub fn has_uploads(self: &Arc<Self>, states: &[Bytes]) -> bool {
+        let states = states.iter().filter_map(|state| offshoot_state::encoding::decode::<SinkState>(state).ok());
+        let is_lost = |state: SinkState| wait(ask(self.clone(), Question::HasLost(state.into()))) == Ok(1);
+        !states.filter(|state| state.kind == Kind::Uploads).any(is_lost)
+    }
+
     /// Gives the folder up, though steps that are blocked may still refer to this store.
     pub fn close(&self) {
         if let Some(root) = &self.root {
@@ -367,30 +387,6 @@ fn make_folder(dir: &Path) -> Result<(Folder, usize)> {
     let missing = std::path::absolute(dir).cant("find", dir)?.ancestors().take_while(|dir| !dir.exists()).count();
     create_private_dir(dir).cant("make the state folder", dir)?;
     Ok((Folder::lock(dir)?, missing))
-}
-
-impl Store {
-    /// As [`Self::compact`], for a run that needs nothing more. What it recorded as it began can be revised too.
-    pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
-        let root = self.root()?;
-        let revise = |summary: &mut Summary| {
-            summary.secrets = None;
-            if let Some(header) = &mut summary.header {
-                revise_run(&mut header.run);
-            }
-        };
-        let compact = || root.journal.compact_and_revise([last_record], None, revise);
-        if root.keeps_records { root.folder.quota.while_freeing(compact) } else { Ok(()) }
-    }
-}
-
-impl Store {
-    /// False if the root finds that an upload has gone which one of these states of sinks names.
-    pub fn has_uploads(self: &Arc<Self>, states: &[Bytes]) -> bool {
-        let states = states.iter().filter_map(|state| offshoot_state::encoding::decode::<SinkState>(state).ok());
-        let is_lost = |state: SinkState| wait(ask(self.clone(), Question::HasLost(state.into()))) == Ok(1);
-        !states.filter(|state| state.kind == Kind::Uploads).any(is_lost)
-    }
 }
 
 /// The object, unless this engine can't use its bucket in the root's place.

@@ -5,7 +5,7 @@ use crate::prefix::BLOCK_BYTES;
 use offshoot_os::{file_identity, read_at};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::{self};
+use std::io;
 use std::ops::Range;
 
 /// How far the journal's count of printed bytes can be trusted. The order of variants is part of the journal's format.

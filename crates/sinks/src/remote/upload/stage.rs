@@ -1,6 +1,6 @@
 //! `_stage`: puts each body in an unfinished upload at its final key, where nobody can see it, and gives its locator.
 //!
-//! Each attempt has uploads of its own, which it [offers](crate::remote::offers) to the root. A locator names only the
+//! Each attempt has uploads of its own, which it [offers](offshoot_state::remote::offers) to the root. A locator names only the
 //! content, so the output is a function of the input.
 
 use super::UNSAVED_TIME_MAX;
