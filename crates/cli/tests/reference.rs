@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// A longer page has more than one topic, or cases that belong in an error message and its test.
-const PAGE_WORDS_MAX: usize = 6_000;
+const PAGE_WORDS_MAX: usize = 5_000;
 
 #[test]
 fn the_reference_page_is_current() {
@@ -77,7 +77,8 @@ fn links_and_anchors_resolve() {
         "docs",
         "examples",
     ];
-    let pages: Vec<_> = folders.into_iter().flat_map(pages_in).collect();
+    let checks = ["checks/history", "checks/meaning", "checks/replicas"];
+    let pages: Vec<_> = folders.into_iter().chain(checks).flat_map(pages_in).collect();
     let broken: Vec<_> = pages.iter().flat_map(|page| broken_links(page)).collect();
     assert!(pages.len() > 20 && broken.is_empty(), "{}", broken.join("\n"));
 }
