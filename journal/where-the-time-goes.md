@@ -105,3 +105,7 @@ The root carried only the outputs. But these machines were faster, so it is 2.9 
 | The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build. That is about 50 s, for a limit of 35 | The program can't say which builds a pack needs, except as a linked `each` |
 | A first run's order | The tail of the builds is 15 s, against 2 | `weight`, where the user knows |
 | Many small items | 60 µs on the root for each pair of a file and a `filter`, a third of it in storing checkpoints. The run of 11,200 commands wasn't repeated | Deal files out by their key |
+
+## The third table
+
+The filters no longer cost the root a step for each pair. Does the run of 11,200 commands now finish near its limit on 80 engines, and what holds it back next?
