@@ -20,6 +20,8 @@ use std::path::PathBuf;
 pub struct Setup {
     pub me: Peer,
     pub pid: u32,
+    /// If a host has started it. It is only told in events.
+    pub host_name: Option<String>,
     /// Random, so that its attempts differ from those of every other engine, in any run.
     pub nonce: u64,
     pub settings: Settings,
@@ -118,9 +120,10 @@ impl Engine {
     }
 
     pub fn child(setup: Setup, root: Peer, now: Time) -> Self {
-        let (pid, checkpoints) = (setup.pid, CheckpointStore::new(&setup.settings.limits, setup.archive.clone()));
+        let whereabouts = crate::wire::Whereabouts { pid: setup.pid, host_name: setup.host_name.clone() };
+        let checkpoints = CheckpointStore::new(&setup.settings.limits, setup.archive.clone());
         let mut engine = Self::new(setup, root, Plans::new(), checkpoints, now);
-        engine.tell_root(ToRoot::Hello { pid });
+        engine.tell_root(ToRoot::Hello(whereabouts));
         engine
     }
 

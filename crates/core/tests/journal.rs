@@ -39,6 +39,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let setup = Setup {
         me,
         pid: 1,
+        host_name: None,
         nonce: 1,
         settings,
         registry: Default::default(),

@@ -230,6 +230,7 @@ impl Child<'_> {
         let setup = Setup {
             me,
             pid: std::process::id(),
+            host_name: self.ticket.host_name.clone(),
             nonce: getrandom::u64()?,
             settings: bootstrap.membership.settings,
             registry: (self.treatments)(store),

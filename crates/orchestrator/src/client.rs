@@ -82,6 +82,7 @@ impl Client {
             session: Session(run.root.map_or_else(transport::random, Ok)?),
             run: run.name,
             run_id: run.id,
+            served_as: std::env::var(crate::protocol::SERVED_AS_VARIABLE).unwrap_or_default(),
             team: std::env::var(crate::protocol::TEAM_VARIABLE).unwrap_or_default(),
             run_priority: std::env::var(crate::protocol::PRIORITY_VARIABLE).map_or(0, |it| it.parse().unwrap_or(0)),
             age_ms: age.unwrap_or_default().as_millis() as u64,

@@ -417,7 +417,7 @@ impl Agent {
                 listen,
                 devices,
                 pass_env: self.options.pass_env.clone(),
-                is_on_host: true,
+                host_name: Some(self.join.offer.name.clone()),
                 notice: self.options.notice,
                 exposed: self.options.isolation.exposed(),
                 cores,

@@ -22,6 +22,7 @@ mod host;
 mod leadership;
 mod local;
 mod options;
+pub mod overview;
 pub mod pace;
 pub mod parked;
 pub mod protocol;

@@ -17,6 +17,8 @@ pub const PROTOCOL: u32 = 1;
 pub const TEAM_VARIABLE: &str = "OFFSHOOT_TEAM";
 /// The same for its [`Hello::run_priority`].
 pub const PRIORITY_VARIABLE: &str = "OFFSHOOT_PRIORITY";
+/// The same for its [`Hello::served_as`].
+pub const SERVED_AS_VARIABLE: &str = "OFFSHOOT_SERVED_AS";
 
 /// One root engine's dealings with an orchestrator, across reconnections. A resumed run has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +71,9 @@ pub struct Hello {
     /// The same for all of a run's roots. Without it, no engine lies dormant.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub run_id: String,
+    /// The run's id at its service, for an [overview](crate::overview).
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub served_as: String,
     /// Teams get equal shares of the engines.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub team: String,

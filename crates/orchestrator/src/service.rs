@@ -10,7 +10,7 @@ use crate::leadership::Mandate;
 use crate::pace::{Pace, THREADS_FOR_ENGINES};
 use crate::scheduler::Scheduler;
 use crate::server::monitor::Monitor;
-use crate::server::{Gate, Server};
+use crate::server::{Gate, Machines, Server};
 use crate::tls::{self, DESK_NAME, DORMITORY_NAME, HOSTS_NAME, KEY_NAME, RUNS_NAME};
 use crate::{Desk, Dormitory, LocalOptions, Usage};
 use std::io;
@@ -230,6 +230,11 @@ impl Service {
             BackendKind::Hosts | BackendKind::Local => crate::ImageUse::Commands,
             BackendKind::Kubernetes => crate::ImageUse::Engines,
             BackendKind::Command => crate::ImageUse::Opaque,
+        };
+        server.machines = match &gate.hosts {
+            Some((hosts, _)) => Machines::Hosts(hosts.clone()),
+            None if options.backend == BackendKind::Local => Machines::Own { capacity: options.common.capacity },
+            None => Machines::Unknown,
         };
         (server.roaming_desk, server.usage, server.mandate) = (stock, usage, mandate);
         server.monitor = monitor.map(|listener| Monitor { listener, token: options.monitor_token });

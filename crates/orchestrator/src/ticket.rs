@@ -39,6 +39,9 @@ pub struct Ticket {
     /// The bytes that its host has reserved for its commands.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk: Option<u64>,
+    /// The `--name` of the host that has started it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host_name: Option<String>,
 }
 
 impl Ticket {

@@ -4,6 +4,7 @@ use crate::folder::save_private;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use clap::{Args, FromArgMatches};
+use offshoot_orchestrator::overview::Overview;
 use offshoot_orchestrator::parked::ParkedClient;
 use offshoot_orchestrator::{RootClient, Service, ServiceOptions};
 use std::net::{Ipv4Addr, TcpListener};
@@ -59,6 +60,11 @@ impl Engines {
     pub fn parked_client(&self) -> Result<ParkedClient> {
         let token = read_tokens(&self.token_file)?.swap_remove(0);
         ParkedClient::new(&self.url, token).map_err(|error| Error::Invalid(error.to_string()))
+    }
+
+    pub async fn overview(&self) -> Result<Overview> {
+        let token = read_tokens(&self.token_file)?.swap_remove(0);
+        Overview::ask(&self.url, &token).await.map_err(Error::cannot("ask the orchestrator for its hosts"))
     }
 
     /// Spent on started, unused engines. An orchestrator of its own counts that itself.

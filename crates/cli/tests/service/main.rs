@@ -15,6 +15,7 @@ mod files;
 mod forgotten;
 mod groups;
 mod hindsight;
+mod hosts;
 mod identity;
 mod interruptions;
 mod lines;

@@ -26,7 +26,11 @@ fn view_serves_one_run_to_the_holder_of_its_address() {
 #[test]
 #[ignore = "needs Chromium, Node.js and the packages that crates/service/web/check.sh installs"]
 fn the_page_works_in_a_real_browser() {
-    let script = "../service/web/tests/browser.js";
+    in_browser("browser.js");
+}
+
+pub fn in_browser(script: &str) {
+    let script = format!("../service/web/tests/{script}");
     let output = Command::new("node").arg(script).env("OFFSHOOT", crate::places::binary()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }

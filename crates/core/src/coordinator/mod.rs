@@ -27,7 +27,7 @@ use crate::execution::Plans;
 use crate::outbox::Outbox;
 use crate::placement::Leases;
 use crate::plan::PlanId;
-use crate::wire::{Body, FromRoot, ToRoot};
+use crate::wire::{Body, FromRoot, ToRoot, Whereabouts};
 use crate::{Action, Event, MoveReason, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
 use bytes::Bytes;
 pub(crate) use ending::LOG_DELIVERY_MAX;
@@ -156,7 +156,10 @@ impl Coordinator {
             lacks_engines: false,
             lacks_gpus: false,
             full_spool: None,
-            members: Counted(BTreeMap::from([(me.id, Member::new(me, setup.pid))])),
+            members: Counted(BTreeMap::from([(
+                me.id,
+                Member::new(me, Whereabouts { pid: setup.pid, host_name: None }),
+            )])),
             wants: BTreeMap::new(),
             wanters: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -251,7 +254,7 @@ impl Coordinator {
     pub fn is_fenced_off(&self, from: Peer, body: &Body) -> bool {
         let harmless = matches!(
             body,
-            Body::ToRoot(ToRoot::Hello { .. } | ToRoot::Redone(_) | ToRoot::CommandsStopped | ToRoot::Lapsed)
+            Body::ToRoot(ToRoot::Hello(_) | ToRoot::Redone(_) | ToRoot::CommandsStopped | ToRoot::Lapsed)
         ) || self.departing.contains(from.id) && body.concerns_log();
         !harmless && !self.members.contains_key(&from.id)
     }
@@ -267,7 +270,7 @@ impl Coordinator {
     pub fn on_engine_message(&mut self, from: Peer, message: ToRoot, store: &CheckpointStore) {
         self.losses.note_heard(from.id, self.now);
         match message {
-            ToRoot::Hello { pid } => self.on_hello(from, pid),
+            ToRoot::Hello(whereabouts) => self.on_hello(from, whereabouts),
             ToRoot::Want(want) => self.on_want(*want),
             ToRoot::Backlog { needs, backlog } => self.broker.backlog(self.now, from.id, &needs, backlog),
             ToRoot::Unwant { want } => self.on_unwant(from.id, want),

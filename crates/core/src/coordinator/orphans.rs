@@ -22,7 +22,7 @@ pub(super) struct Orphans {
     /// The journal's last [`Entry::Orphans`].
     pub journalled: Option<Time>,
     /// While that is being saved: its receipt, and the engines that have greeted the root meanwhile, with their pids.
-    pub unsaved: Option<(u64, Vec<(Peer, u32)>)>,
+    pub unsaved: Option<(u64, Vec<(Peer, crate::wire::Whereabouts)>)>,
     earlier_until: Option<Time>,
     pub suspects: Suspects,
 }
@@ -173,7 +173,7 @@ impl Coordinator {
 
     pub(super) fn admit_if_saved(&mut self, id: u64) {
         if let Some((_, greetings)) = self.orphans.unsaved.take_if(|(receipt, _)| *receipt == id) {
-            greetings.into_iter().for_each(|(peer, pid)| self.on_hello(peer, pid));
+            greetings.into_iter().for_each(|(peer, whereabouts)| self.on_hello(peer, whereabouts));
         }
     }
 

@@ -74,7 +74,7 @@ impl Coordinator {
         };
         let deadline = self.now + QUERY_PATIENCE;
         let reports = self.members.iter().map(|(&engine, member)| {
-            let (parent, depth, pid, parts) = (member.parent, member.depth, member.pid, Vec::new());
+            let (parent, depth, pid, parts) = (member.parent, member.depth, member.whereabouts.pid, Vec::new());
             (
                 engine,
                 EngineReport {

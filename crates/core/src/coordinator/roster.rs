@@ -4,6 +4,7 @@ use super::{Coordinator, Directive};
 use crate::checkpoints::Path;
 use crate::plan::{Contents, Step};
 use crate::wire::FromRoot;
+use crate::wire::Whereabouts;
 use crate::{Action, CommandEnding, Event, Outcome, Peer, Status, Time};
 use offshoot_fleet::{Decision, DormancyOrder, EngineId, Notice, Order, Past, Want};
 use std::collections::BTreeSet;
@@ -22,7 +23,7 @@ pub(super) fn quiet_time(lease: Time) -> Time {
 
 pub(super) struct Member {
     pub peer: Peer,
-    pub pid: u32,
+    pub whereabouts: Whereabouts,
     /// `None` for the root, and until it is given to a parent.
     pub parent: Option<EngineId>,
     pub depth: u32,
@@ -45,10 +46,10 @@ pub(super) struct Member {
 }
 
 impl Member {
-    pub fn new(peer: Peer, pid: u32) -> Self {
+    pub fn new(peer: Peer, whereabouts: Whereabouts) -> Self {
         Self {
             peer,
-            pid,
+            whereabouts,
             parent: None,
             depth: 0,
             assigned_at: Time::ZERO,
@@ -126,11 +127,11 @@ impl Coordinator {
         self.direct(Directive::Forget(engine));
     }
 
-    pub(super) fn on_hello(&mut self, peer: Peer, pid: u32) {
+    pub(super) fn on_hello(&mut self, peer: Peer, whereabouts: Whereabouts) {
         if let Some((_, greetings)) = &mut self.orphans.unsaved {
-            greetings.push((peer, pid));
+            greetings.push((peer, whereabouts));
         } else if self.broker.arrived(self.now, peer.id) {
-            self.members.insert(peer.id, Member::new(peer, pid));
+            self.members.insert(peer.id, Member::new(peer, whereabouts));
             self.direct(Directive::KeepIdle(peer));
             self.note_if_woken(peer.id);
             self.brief(peer);
@@ -254,13 +255,15 @@ impl Coordinator {
         let attempt = self.attempt(&subgraph).max(losses.saturating_add(1));
         let Some(member) = self.members.get_mut(&engine) else { return };
         member.has_had_others |= member.subgraph.replace(subgraph.clone()).is_some();
-        let (parent, depth, pid) = (member.parent.expect("it has a parent"), member.depth, member.pid);
+        let (parent, depth) = (member.parent.expect("it has a parent"), member.depth);
+        let Whereabouts { pid, host_name } = member.whereabouts.clone();
         let host = member.peer.address.ip().to_canonical();
         self.outbox.act(Action::Event(Event::EngineStarted {
             engine,
             parent,
             depth,
             host,
+            host_name,
             pid,
             subgraph,
             attempt,

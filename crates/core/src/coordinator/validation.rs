@@ -11,7 +11,7 @@ impl Coordinator {
     pub fn validate_engine_message(&self, from: Peer, message: &ToRoot) -> Validity {
         let is_own_or_gone = |engine: &EngineId| self.members.get(engine).is_none_or(|it| it.parent == Some(from.id));
         match message {
-            ToRoot::Hello { .. } => require(!self.members.contains_key(&from.id), "a second greeting"),
+            ToRoot::Hello(_) => require(!self.members.contains_key(&from.id), "a second greeting"),
             ToRoot::Want(want) => {
                 let is_new = want.parent == from.id && !self.wants.contains_key(&(from.id, want.id));
                 let may_ask = self.members[&from.id].parent.is_some() && !want.needs.is_too_long();

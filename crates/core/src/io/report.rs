@@ -17,6 +17,7 @@ pub enum Event {
         parent: EngineId,
         depth: u32,
         host: std::net::IpAddr,
+        host_name: Option<String>,
         pid: u32,
         subgraph: String,
         attempt: u32,

@@ -492,11 +492,16 @@ pub(crate) enum Lease {
     OutOfTime,
 }
 
+/// Where people find an engine's process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Whereabouts {
+    pub pid: u32,
+    pub host_name: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToRoot {
-    Hello {
-        pid: u32,
-    },
+    Hello(Whereabouts),
     Want(Box<Want>),
     /// Replaces what the sender last said of the items that will want engines of this kind.
     Backlog {

@@ -185,6 +185,7 @@ impl Live {
         let setup = Setup {
             me,
             pid: std::process::id(),
+            host_name: None,
             nonce: getrandom::u64().map_err(std::io::Error::other).map_err(cannot("get random bytes"))?,
             settings,
             registry,

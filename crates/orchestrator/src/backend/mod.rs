@@ -79,6 +79,7 @@ impl Launch {
             badge: self.badge.clone(),
             exposed: None,
             disk: None,
+            host_name: None,
         }
     }
 }

@@ -64,8 +64,8 @@ pub(crate) struct Place {
     pub pass_env: Vec<String>,
     /// For its commands alone. With none, they use any.
     pub cores: Vec<usize>,
-    /// Other machines could take its work.
-    pub is_on_host: bool,
+    /// If it is on a host, so that other machines could take its work.
+    pub host_name: Option<String>,
     /// How long its machine has left after a drain begins.
     pub notice: Option<Duration>,
     /// As in its [`Ticket`].
@@ -203,10 +203,11 @@ impl Processes {
 
     /// Says how the engine ended.
     async fn run(&self, launch: Launch, place: Place, mut wish: watch::Receiver<Wish>) -> io::Result<Report> {
-        let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.is_on_host);
+        let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.host_name.is_some());
         let line = Ticket {
             exposed: place.exposed.clone(),
             disk: launch.needs.disk.filter(|&bytes| is_on_host && bytes > 0),
+            host_name: place.host_name.clone(),
             ..launch.ticket(shared.folder(key), place.listen)
         }
         .to_line()?;
@@ -295,7 +296,7 @@ impl Shared {
     }
 
     fn spawn(&self, Launch { key, needs, version, .. }: Launch, place: Place) -> io::Result<(Child, Option<File>)> {
-        let Place { notice, devices, pass_env, is_on_host, cores, .. } = place;
+        let Place { notice, devices, pass_env, host_name, cores, .. } = place;
         let about =
             |path: &Path, error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let folder = self.folder(key);
@@ -313,7 +314,7 @@ impl Shared {
         command.env_remove(Ticket::FILE_VARIABLE).env_remove(TOKEN_VARIABLE).env_remove(HOST_TOKEN_VARIABLE);
         command.envs(devices.as_ref().map(|devices| ("CUDA_VISIBLE_DEVICES", devices.join(","))));
         command.envs((!pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, pass_env.join(","))));
-        command.envs(is_on_host.then_some((Lack::MOVES_VARIABLE, "1")));
+        command.envs(host_name.map(|_| (Lack::MOVES_VARIABLE, "1")));
         command.envs(notice.map(|notice| (Ticket::NOTICE_VARIABLE, notice.as_millis().to_string())));
         let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
         command.envs((!cores.is_empty()).then_some((CORES_VARIABLE, cores)));
@@ -354,7 +355,7 @@ impl Backend for LocalBackend {
                 listen: Some(Ipv4Addr::LOCALHOST.into()),
                 devices: None,
                 pass_env: Vec::new(),
-                is_on_host: false,
+                host_name: None,
                 notice: None,
                 exposed: None,
                 cores: Vec::new(),

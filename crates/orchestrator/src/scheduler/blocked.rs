@@ -21,7 +21,7 @@ pub(super) enum Obstacle {
 
 pub(super) struct Blockage {
     pub obstacle: Obstacle,
-    reason: String,
+    pub reason: String,
     pub among: Needs,
     /// A quota or the capacity, to which all engines `among` these count alike.
     is_limit: bool,

@@ -11,6 +11,7 @@ mod blocked;
 mod dormancy;
 mod headroom;
 mod limits;
+mod overview;
 mod quiet;
 mod reclaim;
 mod run;

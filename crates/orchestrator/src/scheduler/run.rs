@@ -33,6 +33,8 @@ pub(super) struct Run {
     /// That of the run whose root this is, if it is known, and where that root reached the orchestrator.
     pub id: String,
     pub reached_at: String,
+    /// Its id at its service, if it has one.
+    pub served_as: String,
     /// When an older run of its team last ended, which put it behind other teams' runs.
     pub requeued_ms: Option<i128>,
     /// None for a run that is known only from engines that a back end found.

@@ -47,6 +47,8 @@ enum Visitor<'a> {
     Replica(&'a Hosts),
     /// A service that has runs without roots.
     Parked,
+    /// A service that shows the hosts.
+    Onlooker,
 }
 
 impl Gate {
@@ -85,6 +87,12 @@ impl Gate {
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
             Ok(Visitor::Replica(hosts)) => crate::roots::serve(reader, writer, hosts).await,
             Ok(Visitor::Parked) => serve_parked(reader, writer, inputs).await,
+            Ok(Visitor::Onlooker) => {
+                let (sender, overview) = oneshot::channel();
+                _ = inputs.send(Input::Overview(sender)).await;
+                writer.send(&[Reply::PLAIN_WELCOME]).await?;
+                writer.send(&overview.await.map_err(io::Error::other)?.into_parts()).await
+            }
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
     }
@@ -114,7 +122,7 @@ impl Gate {
             _ if let Some((_, token)) = &blank => ("engine", None, token),
             _ if let Some((token, _)) = &dormant => ("engine", None, token),
             ("hello", _) => ("run", None, &self.token),
-            ("parked", _) => ("service", None, &self.token),
+            ("parked" | "overview", _) => ("service", None, &self.token),
             ("join", Some((hosts, token))) => ("host", Some(hosts), token),
             ("roots", Some((hosts, _))) => ("service", Some(hosts), &self.token),
             ("join" | "roots", None) => {
@@ -139,6 +147,9 @@ impl Gate {
         }
         if let Some((machine, _)) = blank {
             return Ok(Visitor::Blank(machine));
+        }
+        if kind == "overview" {
+            return Ok(Visitor::Onlooker);
         }
         if kind == "parked" {
             return Ok(Visitor::Parked);

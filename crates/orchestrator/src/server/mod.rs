@@ -4,8 +4,10 @@ mod gate;
 mod lobby;
 pub(crate) mod monitor;
 
+use crate::backend::hosts::Hosts;
 use crate::backend::{Backend, Key, Report};
 use crate::leadership::Mandate;
+use crate::overview::{HostState, Overview};
 use crate::parked::{Call, ParkedRuns};
 use crate::protocol::{Hello, Reply, Request, Session, Welcome};
 use crate::scheduler::{Scheduler, Usage};
@@ -35,6 +37,7 @@ enum Input {
     /// A run has been denied only for its version.
     Alive(Session),
     Inspect(oneshot::Sender<monitor::Snapshot>),
+    Overview(oneshot::Sender<Overview>),
     Parked(ParkedRuns, oneshot::Sender<Vec<Call>>),
     /// A blank engine is at the desk.
     Waiting(Key, oneshot::Sender<Posting>),
@@ -43,6 +46,18 @@ enum Input {
     Left(Key, io::Error),
     /// With the connection that it came on. `None` is the end of that connection.
     Request(Session, mpsc::WeakSender<Reply>, Option<Request>),
+}
+
+/// The machines that an overview shows.
+#[derive(Default)]
+pub(crate) enum Machines {
+    /// The back end doesn't tell where its engines are.
+    #[default]
+    Unknown,
+    Own {
+        capacity: Option<u32>,
+    },
+    Hosts(Hosts),
 }
 
 pub(crate) struct Server<B> {
@@ -57,6 +72,7 @@ pub(crate) struct Server<B> {
     /// The stock's share, and a desk that is at whatever address the latest run reached.
     pub roaming_desk: Option<(f64, Desk)>,
     pub monitor: Option<monitor::Monitor>,
+    pub machines: Machines,
     pub images: crate::ImageUse,
     /// If it is one of several.
     pub mandate: Option<Mandate>,
@@ -65,7 +81,7 @@ pub(crate) struct Server<B> {
 
 impl<B: Backend> Server<B> {
     pub fn new(scheduler: Scheduler<B>, close_awaits_engines: bool) -> Self {
-        let (connections, at_desk, roaming_desk, monitor, usage) = Default::default();
+        let (connections, at_desk, roaming_desk, monitor, machines, usage) = Default::default();
         Self {
             scheduler,
             born: Instant::now(),
@@ -74,6 +90,7 @@ impl<B: Backend> Server<B> {
             at_desk,
             roaming_desk,
             monitor,
+            machines,
             images: crate::ImageUse::Commands,
             mandate: None,
             usage,
@@ -146,6 +163,7 @@ impl<B: Backend> Server<B> {
                 self.scheduler.tick(now);
                 _ = asker.send(monitor::Snapshot { usage: self.scheduler.usage(), unmet: self.scheduler.unmet() });
             }
+            Input::Overview(asker) => _ = asker.send(self.overview()),
             Input::Parked(ParkedRuns { service, lines }, asker) => {
                 _ = asker.send(self.scheduler.call_parked(now, &service, lines));
             }
@@ -182,6 +200,7 @@ impl<B: Backend> Server<B> {
                     self.scheduler.set_version(hello.session, hello.version);
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
+                    self.scheduler.note_served_as(hello.session, hello.served_as);
                     self.scheduler.set_run_priority(hello.session, hello.run_priority);
                     if let Some(needs) = hello.called_for {
                         self.scheduler.note_called(hello.session, needs, hello.first);
@@ -217,6 +236,17 @@ impl<B: Backend> Server<B> {
                 }
             }
         }
+    }
+
+    fn overview(&self) -> Overview {
+        self.scheduler.overview(match &self.machines {
+            Machines::Unknown => Vec::new(),
+            Machines::Own { capacity } => {
+                let state = HostState::of_this_machine(*capacity, self.scheduler.usage().used);
+                vec![(state, self.scheduler.machines().map(|(machine, _)| machine).collect())]
+            }
+            Machines::Hosts(hosts) => hosts.list(),
+        })
     }
 
     fn deliver(&mut self, now: Duration) {

@@ -2,7 +2,8 @@
 
 use super::Input;
 use crate::Usage;
-use crate::backend::hosts::{HostState, Hosts};
+use crate::backend::hosts::Hosts;
+use crate::overview::HostState;
 use crate::transport::same_token;
 use axum::extract::State;
 use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
@@ -44,7 +45,7 @@ struct Site {
 }
 
 type Answer<T> = Result<T, StatusCode>;
-type ByState<M> = Family<[(&'static str, &'static str); 1], M>;
+type ByState<M> = Family<[(&'static str, String); 1], M>;
 
 pub(super) async fn serve(monitor: Option<Monitor>, inputs: mpsc::Sender<Input>, hosts: Option<Hosts>) {
     let Some(Monitor { listener, token }) = monitor else { return };
@@ -88,7 +89,7 @@ impl Site {
     }
 
     fn hosts(&self) -> Vec<HostState> {
-        self.hosts.as_ref().map(Hosts::list).unwrap_or_default()
+        self.hosts.iter().flat_map(Hosts::list).map(|(state, _)| state).collect()
     }
 }
 
@@ -111,10 +112,10 @@ async fn metrics(State(site): State<Arc<Site>>, headers: HeaderMap) -> Answer<im
     for (state, count, time) in
         [("used", usage.used.into(), usage.used_time), ("warm", usage.warm as i64, usage.warm_time)]
     {
-        engines.get_or_create(&[("state", state)]).set(count);
-        seconds.get_or_create(&[("state", state)]).inc_by(time.as_secs_f64());
+        engines.get_or_create(&[("state", state.into())]).set(count);
+        seconds.get_or_create(&[("state", state.into())]).inc_by(time.as_secs_f64());
     }
-    site.hosts().iter().for_each(|host| _ = hosts.get_or_create(&[("state", host.state)]).inc());
+    site.hosts().into_iter().for_each(|host| _ = hosts.get_or_create(&[("state", host.state)]).inc());
 
     let (mut registry, mut text) = (Registry::with_prefix("offshoot_orchestrator"), String::new());
     registry.register("runs", "Runs that are connected or hold engines", runs);

@@ -1,5 +1,6 @@
 //! The HTTP API. Every path but the page's own files, the hooks and those for identities needs a token.
 
+mod across_runs;
 mod approvals;
 mod cache;
 mod control;
@@ -119,6 +120,7 @@ fn router(app: App) -> Router {
         .route("/v1/runs/{id}/fetched", post(transfer::fetched))
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/uploads/missing", post(transfer::missing))
+        .route("/v1/hosts", get(across_runs::hosts))
         .route("/v1/cache", get(cache::cache_entries))
         .route("/v1/cache/drop", post(cache::drop_cache_entries))
         .route("/v1/openapi.json", get(openapi::document))

@@ -1,6 +1,6 @@
 //! The API's description, made from its handlers and types.
 
-use super::{approvals, cache, control, files, follow, inputs, inspect, logs, transfer};
+use super::{across_runs, approvals, cache, control, files, follow, inputs, inspect, logs, transfer};
 use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -13,6 +13,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
     paths(
         control::submit, control::take_over, control::cancel, control::resume, control::rerun,
         approvals::approvals, approvals::answer,
+        across_runs::hosts,
         cache::cache_entries, cache::drop_cache_entries,
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,

@@ -8,6 +8,7 @@ mod default_tokens;
 mod earlier;
 mod expiry;
 mod groups;
+mod hosts;
 mod identity;
 mod key_notes;
 pub mod labels;
@@ -46,6 +47,7 @@ mod webhook;
 
 pub use admission::compile;
 pub use database::Address;
+pub use hosts::HostList;
 pub use rows::{Key, Owner};
 pub use secrets::lost_key;
 pub use team_names::{Bearer, Bearers};

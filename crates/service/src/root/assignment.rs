@@ -234,6 +234,7 @@ impl Assignment {
         command.arg("--cache").arg(self.cache.as_ref().unwrap_or(&site.default_cache));
         command.args(self.no_cache.then_some("--no-cache"));
         command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &self.team);
+        command.env(offshoot_orchestrator::protocol::SERVED_AS_VARIABLE, &self.id);
         command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, self.priority.to_string());
         command.envs((!site.pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, site.pass_env.join(","))));
         command.envs(site.hides_gpus.then_some(("CUDA_VISIBLE_DEVICES", "")));

@@ -32,7 +32,7 @@
  *   | { event: "root_started", engine: number }
  *   | { event: "engine_requested", subgraph: string, parent: number, attempt: number }
  *   | { event: "engine_started", subgraph: string, parent: number, attempt: number, engine: number,
- *       host?: string } & Origin
+ *       host?: string, host_name?: string } & Origin
  *   | { event: "engine_lost", engine: number, reason: string }
  *   | { event: "engine_finished", engine: number }
  *   | { event: "command_started", name: string, attempt: number, log_attempt?: number, engine: number,

@@ -213,7 +213,7 @@ export class History {
       1,
     );
     const life = { ...newLife(event.subgraph, event.attempt, request?.requested ?? event.time), started: event.time };
-    life.host = event.host;
+    life.host = event.host_name ?? event.host;
     life.handOffs.push({ name, items, waitsFor, life, requested: life.requested, started });
     const parent = this.#lives.get(event.parent) ?? root;
     parent.children.push(life);

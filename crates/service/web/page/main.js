@@ -1,15 +1,18 @@
 // Chooses the view by the address: `#run=ID` is a run, with `step=NAME` one of its logs or with `file=PATH` one of its
-// files, and anything else the list.
+// files, `#view=NAME` is about many runs, and anything else is the list.
 
 /** @import { About, RunPage } from "./api.js" */
 import { amend, here } from "./address.js";
 import { Refusal, call, forgetToken, hasToken, keepRefreshing, keepToken, report } from "./api.js";
 import { html } from "./dom.js";
+import { showHosts } from "./hosts.js";
 import { showList } from "./list.js";
 import { showRun } from "./run.js";
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const signOut = /** @type {HTMLElement} */ (document.getElementById("sign-out"));
+const navigation = /** @type {HTMLElement} */ (document.querySelector("nav"));
+const VIEWS = new Map([["hosts", showHosts]]);
 let view = new AbortController();
 
 async function route() {
@@ -37,6 +40,9 @@ async function route() {
 async function open(id, signal) {
   /** @type {About} */
   const about = await call("about", signal);
+  navigation.hidden = !about.has_queue;
+  const showView = about.has_queue && VIEWS.get(here().view ?? "");
+  if (showView) return showView(main, signal);
   if (!about.has_queue) id = /** @type {RunPage} */ (await call("runs", signal)).runs[0].id;
   await (id ? showRun(main, id, about, signal) : showList(main, about, signal));
 }
@@ -64,7 +70,7 @@ function askForToken(refusal) {
     route();
   });
   main.replaceChildren(form);
-  signOut.hidden = true;
+  signOut.hidden = navigation.hidden = true;
   report(refusal);
   input.focus();
 }

@@ -16,10 +16,16 @@ export const folder = mkdtempSync(join(tmpdir(), "offshoot-page-"));
 /** @type {import("node:child_process").ChildProcess[]} */
 const servers = [];
 
-/** Gives the address that it prints. @param {...string} words */
-export async function startServer(...words) {
+/** It is stopped after the last test. @param {...string} words */
+export function startProcess(...words) {
   const server = spawn(binary, words, { cwd: folder, stdio: ["ignore", "pipe", "ignore"] });
   servers.push(server);
+  return server;
+}
+
+/** Gives the address that it prints. @param {...string} words */
+export async function startServer(...words) {
+  const server = startProcess(...words);
   return String(await once(server.stdout, "data", { signal: AbortSignal.timeout(PATIENCE_MS) })).trim();
 }
 
@@ -47,6 +53,14 @@ after(async () => {
 /** @param {...string} words */
 export function submit(...words) {
   return execFileSync(binary, ["submit", "--service", service, ...words], { cwd: folder, encoding: "utf8" }).trim();
+}
+
+/** For another service than the usual one. @param {string} url @param {string} token @param {object} submission */
+export async function post(url, token, submission) {
+  const headers = { authorization: `Bearer ${token}`, "content-type": "application/json", connection: "close" };
+  const response = await fetch(`${url}/v1/runs`, { method: "POST", headers, body: JSON.stringify(submission) });
+  assert.equal(response.status, 201, await response.clone().text());
+  return /** @type {string} */ ((await response.json()).id);
 }
 
 /** Fails if the page throws, breaks its content policy or asks another server for anything.

@@ -100,6 +100,7 @@ impl World<'_> {
         Setup {
             me: peer(id),
             pid: id as u32,
+            host_name: None,
             nonce: self.cache.runs() << 48 | id,
             settings,
             registry,

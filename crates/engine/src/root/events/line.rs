@@ -23,6 +23,8 @@ pub enum Line {
         /// Its machine's address. Earlier releases recorded none.
         #[serde(skip_serializing_if = "Option::is_none")]
         host: Option<std::net::IpAddr>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        host_name: Option<String>,
         pid: u32,
         subgraph: String,
         attempt: u32,
@@ -125,12 +127,13 @@ impl From<Event> for Line {
     fn from(event: Event) -> Self {
         match event {
             Event::EngineRequested { subgraph, parent, attempt } => Self::EngineRequested { subgraph, parent, attempt },
-            Event::EngineStarted { engine, parent, depth, host, pid, subgraph, attempt, origin } => {
+            Event::EngineStarted { engine, parent, depth, host, host_name, pid, subgraph, attempt, origin } => {
                 Self::EngineStarted {
                     engine,
                     parent,
                     depth,
                     host: Some(host),
+                    host_name,
                     pid,
                     subgraph,
                     attempt,

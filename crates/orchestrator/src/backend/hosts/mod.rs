@@ -7,6 +7,7 @@ mod health;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
+use crate::overview::HostState;
 use crate::protocol::{Reply, Session, Welcome};
 use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
 use crate::transport::{Reader, Writer, within};
@@ -76,20 +77,6 @@ pub(crate) enum FromHost {
     Ping,
 }
 
-/// A host, as an operator sees it.
-#[derive(Serialize)]
-pub(crate) struct HostState {
-    name: String,
-    pub state: &'static str,
-    version: String,
-    releases: Vec<String>,
-    tags: Vec<String>,
-    os: String,
-    arch: String,
-    offered: BTreeMap<&'static str, u64>,
-    reserved: BTreeMap<&'static str, u64>,
-}
-
 #[derive(Clone)]
 pub(crate) struct Hosts(Arc<Mutex<Table>>);
 
@@ -127,10 +114,12 @@ impl Hosts {
         Self(Arc::new(Mutex::new(table)))
     }
 
-    pub fn list(&self) -> Vec<HostState> {
+    /// Each with its engines.
+    pub fn list(&self) -> Vec<(HostState, Vec<Key>)> {
         let table = self.0.lock().unwrap();
         let named = |amounts, roots| {
-            ["engines", "cpus", "memory", "disk", "gpus"].into_iter().zip(amounts).chain([("roots", roots)]).collect()
+            let names = ["engines", "cpus", "memory", "disk", "gpus"].map(String::from);
+            names.into_iter().zip(amounts).chain([("roots".into(), roots)]).collect()
         };
         let describe = |Host { machine, roots, leaving, version, releases, .. }: &Host| {
             let state = match machine.health.trust(table.born.elapsed()) {
@@ -141,9 +130,9 @@ impl Hosts {
                 Trust::Slow | Trust::Failing => "slow",
             };
             let Offer { name, tags, os, arch, amounts } = machine.offer.clone();
-            HostState {
+            let state = HostState {
                 name,
-                state,
+                state: state.into(),
                 version: version.clone(),
                 releases: releases.clone(),
                 tags,
@@ -151,7 +140,8 @@ impl Hosts {
                 arch,
                 offered: named(amounts, roots.offer.places),
                 reserved: named(machine.used, roots.offer.places - roots.free()),
-            }
+            };
+            (state, machine.engines().collect())
         };
         table.hosts.values().map(describe).collect()
     }
