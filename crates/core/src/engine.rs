@@ -472,8 +472,8 @@ impl Engine {
     }
 
     /// On the root: the time of all the engines that it has asked for.
-    pub fn engine_seconds(&self, now: Time) -> f64 {
-        self.coordinator.as_ref().map_or(0.0, |coordinator| coordinator.engine_seconds(now))
+    pub fn engine_time_by_kind(&self, now: Time) -> BTreeMap<offshoot_graph::Needs, Time> {
+        self.coordinator.as_ref().map(|coordinator| coordinator.engine_time_by_kind(now)).unwrap_or_default()
     }
 
     /// Root only: how `main` has ended, while `finally` is still to start.

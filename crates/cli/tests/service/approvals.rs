@@ -218,9 +218,8 @@ fn the_engine_time_before_an_approval_counts_once() {
     let events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let added = Vec::from_iter(events.filter_map(|event| event["added_engine_seconds"].as_f64()));
     assert!(before > 0.0 && added.len() == 2 && added[0] == before && added[1] > 0.0, "{before} {added:?}");
-    let metrics = service.text("/metrics");
-    let metric = metrics.lines().find_map(|line| line.strip_prefix(r#"offshoot_engine_seconds_total{state="used"} "#));
-    for total in [seconds(), metric.unwrap().parse().unwrap()] {
+    let metric = eventually("the metric", || Some(crate::tallies::metric(&service)).filter(|metric| *metric > before));
+    for total in [seconds(), metric] {
         assert!((total - added[0] - added[1]).abs() < 1e-6, "{total} {added:?}");
     }
 }

@@ -76,6 +76,13 @@ fn an_isolated_team_sees_the_whole_load_and_only_its_own_runs() {
         answer(post(who, &format!("/v1/runs/{id}/cancel")), 200);
     }
     hosts_once(&service, "the-token-of-a-reader", |list| list["hosts"][0]["load"]["engines"]["reserved"] == 0);
+
+    let get = |who, path| answer(service.anonymous(Method::GET, path).bearer_auth(format!("the-token-of-{who}")), 200);
+    for (path, other) in [("/v1/usage", "bees"), ("/v1/history?team=bees&pipeline=p", ids[1])] {
+        eventually("the other team's run", || get("a-reader", path).to_string().contains(other).then_some(()));
+        assert_contains(get("bob", path), other);
+        assert!(!get("ana", path).to_string().contains(other));
+    }
 }
 
 #[test]

@@ -47,6 +47,7 @@ mod standby;
 mod standing;
 mod submit;
 mod support;
+mod tallies;
 mod teams;
 mod transfer;
 mod two_roots;

@@ -380,6 +380,10 @@ impl Coordinator {
         self.broker.engine_seconds(now)
     }
 
+    pub fn engine_time_by_kind(&self, now: Time) -> std::collections::BTreeMap<offshoot_graph::Needs, Time> {
+        self.broker.engine_time_by_kind(now)
+    }
+
     pub fn experience(&self, complete: bool) -> Past {
         self.broker.experience(complete)
     }

@@ -1,7 +1,7 @@
 //! Puts a root together, and takes it apart in the order that leaves nothing behind.
 
 use super::checkpoints::Checkpoints;
-use super::events::{EventFile, Line, Totals};
+use super::events::{EventFile, Line, OwnTime, Totals};
 use super::interruption::Interruption;
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
@@ -355,7 +355,7 @@ impl Live {
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
         let mut loss = ownership.loss(own.as_ref().map(|outcome| outcome.status), may_return);
         let outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
-        let engine_seconds = core.engine_seconds(offshoot_os::now());
+        let OwnTime { seconds: engine_seconds, kinds } = core.engine_time_by_kind(offshoot_os::now()).into();
         let (mut outcome, added_engine_seconds) = earlier.complete(Outcome { engine_seconds, ..outcome });
         standing.explain(&mut outcome);
         if let Some(loss) = loss {
@@ -466,7 +466,7 @@ impl Live {
         {
             crate::warn(format!("cannot record how the run ended: {error}"));
         }
-        root.events.close((!returns).then(|| outcome.clone()), added_engine_seconds);
+        root.events.close((!returns).then(|| outcome.clone()), added_engine_seconds, kinds);
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
             && !Stderr::is_out_of_patience()
         {}

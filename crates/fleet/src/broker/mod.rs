@@ -29,6 +29,7 @@ use offshoot_graph::Needs;
 use scarcity::Scarcity;
 use schedule::Schedule;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use stock::{Shortage, Stage, Stock};
 
@@ -312,6 +313,10 @@ impl Broker {
     /// Every engine, used or not, from request to release. Time in the orchestrator's queue doesn't count.
     pub fn engine_seconds(&self, now: Duration) -> f64 {
         self.stock.engine_time(self.clock.inner(now)).as_secs_f64()
+    }
+
+    pub fn engine_time_by_kind(&self, now: Duration) -> BTreeMap<Needs, Duration> {
+        self.stock.engine_time_by_kind(self.clock.inner(now))
     }
 
     /// Whether a want that isn't optional has been waiting for capacity. A later item's counts too, since the earlier

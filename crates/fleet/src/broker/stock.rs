@@ -157,7 +157,7 @@ pub(super) struct Stock {
     quick_starts: u64,
     pub slow_starts: u64,
     /// The time of the engines that have been released.
-    spent: Duration,
+    spent: BTreeMap<Needs, Duration>,
 }
 
 impl Stock {
@@ -273,7 +273,7 @@ impl Stock {
         self.check_at(engine, None);
         let Some(record) = self.engines.remove(&engine) else { return };
         self.kind(&record.needs).engines[record.stage as usize].remove(&engine);
-        self.spent += record.cost(now);
+        *self.spent.entry(record.needs.clone()).or_default() += record.cost(now);
         let (unused, silent) = (record.stage < Stage::Working, record.is_silent);
         self.decisions.push_back(Decision::Order(Order::Release { engine, unused, silent }));
     }
@@ -322,7 +322,15 @@ impl Stock {
     }
 
     pub fn engine_time(&self, now: Duration) -> Duration {
-        self.spent + self.engines.values().map(|engine| engine.cost(now)).sum()
+        self.spent.values().copied().chain(self.engines.values().map(|engine| engine.cost(now))).sum()
+    }
+
+    pub fn engine_time_by_kind(&self, now: Duration) -> BTreeMap<Needs, Duration> {
+        let mut times = self.spent.clone();
+        for engine in self.engines.values() {
+            *times.entry(engine.needs.clone()).or_default() += engine.cost(now);
+        }
+        times
     }
 
     fn note_fresh(&mut self, now: Duration, engine: EngineId) {

@@ -121,6 +121,8 @@ fn router(app: App) -> Router {
         .route("/v1/uploads", post(transfer::upload))
         .route("/v1/uploads/missing", post(transfer::missing))
         .route("/v1/hosts", get(across_runs::hosts))
+        .route("/v1/history", get(across_runs::history))
+        .route("/v1/usage", get(across_runs::usage))
         .route("/v1/cache", get(cache::cache_entries))
         .route("/v1/cache/drop", post(cache::drop_cache_entries))
         .route("/v1/openapi.json", get(openapi::document))

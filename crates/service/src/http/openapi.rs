@@ -13,7 +13,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
     paths(
         control::submit, control::take_over, control::cancel, control::resume, control::rerun,
         approvals::approvals, approvals::answer,
-        across_runs::hosts,
+        across_runs::hosts, across_runs::history, across_runs::usage,
         cache::cache_entries, cache::drop_cache_entries,
         inspect::about, inspect::list, inspect::run, inspect::status, inspect::program, inspect::graph,
         inspect::metrics,

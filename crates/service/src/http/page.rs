@@ -10,7 +10,7 @@ macro_rules! files {
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     let files = files!(
-        "hosts.js"
+        "hosts.js" "pipeline.js" "usage.js"
         "index.html" "style.css" "icon.svg" "main.js" "activity.js" "api.js" "dom.js" "format.js" "graph.js"
         "history.js" "layout.js" "list.js" "logs.js" "run.js" "timeline.js" "address.js" "steps.js" "transcript.js"
         "colours.js" "resuming.js" "waits.js" "approvals.js" "reasons.js" "rerun.js" "stdout.js" "vendor/ansi.js"

@@ -2,7 +2,7 @@
 
 use super::database::{Db, from_json, values};
 use super::rows::{self, Row};
-use super::{labels, watches};
+use super::{labels, tallies, watches};
 use crate::Result;
 use crate::model::Run;
 use offshoot_run::term::Term;
@@ -81,6 +81,7 @@ pub fn forget(db: &dyn Db, replica: &str, row: &Row) -> Result {
     let term = row.term_in_store().map(|term| json!(term).to_string());
     db.column::<Option<String>>(sql, values![row.run.id, row.run.finished_at])?.iter().try_for_each(|state_url| {
         labels::forget(db, row).and_then(|()| watches::forget(db, &row.run.id))?;
+        tallies::forget(db, &row.run.id)?;
         db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, term, replica, state_url])
     })
 }

@@ -37,6 +37,7 @@ mod secrets;
 mod shares;
 mod starting;
 mod supervisor;
+mod tallies;
 mod team_names;
 #[cfg(test)]
 mod tests;
@@ -50,6 +51,8 @@ pub use database::Address;
 pub use hosts::HostList;
 pub use rows::{Key, Owner};
 pub use secrets::lost_key;
+pub use tallies::history::History;
+pub use tallies::usage::UsageList;
 pub use team_names::{Bearer, Bearers};
 pub use uploads::Uploads;
 pub use waiting::approvals;
@@ -103,6 +106,7 @@ pub struct Queue {
     pub uploads: Uploads,
     webhook: Option<Webhook>,
     watches: watches::Watches,
+    tallies: tallies::Tallies,
     pipelines: Option<pipelines::Pipelines>,
     database: Database,
     lookups: lookups::Lookups,
@@ -192,6 +196,7 @@ impl Queue {
             uploads: Uploads::open(&options)?,
             webhook: Webhook::of(&options)?,
             watches: Default::default(),
+            tallies: Default::default(),
             pipelines,
             room: Room::new(&options.data),
             options,
@@ -229,6 +234,7 @@ impl Queue {
         tokio::spawn(retention::keep_expiring(queue.clone()));
         tokio::spawn(uploads::keep_sweeping(queue.clone()));
         tokio::spawn(watches::keep_watching(queue.clone()));
+        tokio::spawn(tallies::keep_up(queue.clone()));
         tokio::spawn(parameters::keep_encrypted(queue.clone()));
         tokio::spawn(waiting::keep_waking(queue.clone()));
         tokio::spawn(lines::keep_reporting(queue.clone(), queue.engines.parked_client()?));
@@ -697,7 +703,8 @@ impl Queue {
         Ok(RunPage { runs: self.explained(found).await?, next })
     }
 
-    pub async fn render_metrics(&self) -> Result<String> {
+    pub async fn render_metrics(self: &Arc<Self>) -> Result<String> {
+        self.catch_up_with_tallies().await;
         let count = |db: &dyn Db| {
             Ok([
                 counts::total(db, RunStatus::Queued)?,
@@ -791,12 +798,14 @@ impl Queue {
 
     /// It belongs in the transaction that ends the run.
     fn note_ending(&self, db: &dyn Db, row: &Row) -> Result {
+        tallies::note_due(db, &self.replica, row)?;
         let is_wanted = self.webhook.as_ref().is_some_and(|it| it.wants(WebhookEvent::Ending));
         if is_wanted { webhook::note(db, &self.located(row.clone()).run) } else { Ok(()) }
     }
 
     /// It follows that transaction.
     fn after_ending(&self, status: Status) {
+        self.tallies.news.notify_one();
         self.webhook.iter().for_each(|webhook| webhook.news.notify_one());
         self.metrics.finished.get_or_create(&[("status", status.name().into())]).inc();
     }

@@ -6,7 +6,7 @@
 
 use super::database::{Database, Db, Record, from_json, values};
 use super::rows::{self, Row};
-use super::{Queue, groups, labels, opening};
+use super::{Queue, groups, labels, opening, tallies};
 use crate::model::{RunStatus, Submission};
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
@@ -26,10 +26,11 @@ pub const CANNOT_GO_ON: &str =
 const BATCH_RUNS_MAX: usize = 32;
 const NAMED_RUNS_MAX: u32 = 10;
 
-/// A run's rows, in `runs`, `submissions` and `belongings`.
+/// A run's rows, in `runs`, `submissions` and `belongings`, and its tally.
 pub(super) struct Moving {
     row: Row,
     records: [Vec<Record>; 3],
+    tally: Option<Record>,
 }
 
 const TABLES: [&str; 3] = ["runs", "submissions", "belongings"];
@@ -51,6 +52,10 @@ pub async fn move_queue(queue: &Arc<Queue>, old: Database) -> Result {
         let batch: Vec<_> = batch.buffered(BATCH_RUNS_MAX).try_collect().await?;
         queue.database.write(move |db| batch.into_iter().flatten().try_for_each(|run| insert_run(db, run))).await?;
     }
+    if moved.is_none() {
+        let name = old.write(name_for_usage).await?;
+        tallies::usage::copy(&old, &queue.database, name).await?;
+    }
     let notices = old.read(|db| db.query("SELECT * FROM notices ORDER BY number", &[])).await?;
     queue.database.write(move |db| notices.iter().try_for_each(|notice| insert(db, "notices", notice))).await?;
     for expired in old.read(|db| super::expiry::expired(db, "")).await? {
@@ -68,6 +73,11 @@ pub async fn move_queue(queue: &Arc<Queue>, old: Database) -> Result {
     old.write(finish).await?;
     old.purge().await;
     Ok(())
+}
+
+/// Several folders may move to one database, from the same path on different machines.
+fn name_for_usage(db: &dyn Db) -> Result<String> {
+    opening::first(db, "usage moves as", &format!("usage from {}", crate::random_hex(super::ID_BYTES)?))
 }
 
 pub(super) fn check_all_ended(db: &dyn Db, after: i64) -> Result {
@@ -108,13 +118,14 @@ pub(super) fn read(db: &dyn Db, after: i64) -> Result<Vec<Moving>> {
     let with_records = |row: Row| {
         let [run, submission, belongings] =
             TABLES.map(|table| db.query(&format!("SELECT * FROM {table} WHERE id = ?1"), values![row.run.id]));
-        Ok(Moving { row, records: [run?, submission?, belongings?] })
+        let tally = db.query("SELECT * FROM tallies WHERE id = ?1", values![row.run.id])?.pop();
+        Ok(Moving { row, records: [run?, submission?, belongings?], tally })
     };
     rows.into_iter().map(with_records).collect()
 }
 
 /// `None` if the new database has the run already, and as late an ending.
-async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving) -> Result<Option<Moving>> {
+async fn move_files(queue: Arc<Queue>, Moving { row, mut records, tally }: Moving) -> Result<Option<Moving>> {
     let id = row.run.id.clone();
     if queue.row_if_any(&id).await?.is_some_and(|there| there.terms >= row.terms) {
         return Ok(None);
@@ -144,7 +155,7 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records }: Moving) -> R
         }
         run[0].set("home", MOVED);
         run[0].set("state_url", term.state);
-        Ok(Some(Moving { row, records }))
+        Ok(Some(Moving { row, records, tally }))
     });
     moved.await.map_err(Error::cannot(format!("move run {id} to the database")))
 }
@@ -172,7 +183,7 @@ fn copy_history(queue: &Queue, row: &Row, term: &Term) -> Result {
     folder.note_term(&term.name)
 }
 
-pub(super) fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Result {
+pub(super) fn insert_run(db: &dyn Db, Moving { row, mut records, tally }: Moving) -> Result {
     // It may have been resumed since an earlier try.
     db.execute("DELETE FROM runs WHERE id = ?1", values![row.run.id])?;
     // Two services that become replicas may each have been given the key.
@@ -185,7 +196,9 @@ pub(super) fn insert_run(db: &dyn Db, Moving { row, mut records }: Moving) -> Re
         .iter()
         .zip(&records)
         .try_for_each(|(table, records)| records.iter().try_for_each(|it| insert(db, table, it)))?;
-    labels::index(db, &rows::get(db, &row.run.id)?)
+    let row = rows::get(db, &row.run.id)?;
+    tally.into_iter().try_for_each(|tally| tallies::insert_moved(db, &row, tally))?;
+    labels::index(db, &row)
 }
 
 /// The new database gives its own numbers.

@@ -43,6 +43,9 @@ async fn expire_some(queue: &Arc<Queue>, passed_over: &mut usize) -> Result<usiz
     let skipped = *passed_over;
     let due = queue.database.search(move |db| expiry::due(db, limits, BATCH_RUNS_MAX, skipped)).await?;
     let due_count = due.len();
+    if due_count > 0 {
+        queue.catch_up_with_tallies().await;
+    }
     let fates = stream::iter(due).map(|row| fate(queue.clone(), row));
     let fates = Arc::<[_]>::from_iter(fates.buffered(RUNS_AT_ONCE_MAX).collect::<Vec<_>>().await.into_iter().flatten());
     *passed_over += due_count - fates.len();

@@ -7,6 +7,7 @@
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
  *   priority: number, group: string | null, superseded_by: string | null, waits_for: string | null,
  *   rerun_of: string | null, cancelled_by: string | null, labels: Record<string, string>,
+ *   team: string, trigger: { pipeline: string } | null,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
  * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,

@@ -51,7 +51,10 @@ export function now() {
   return Date.now() / 1000;
 }
 
-/** A run that was resumed, or has waited for an approval, began long before its last start. @param {Run} run */
+/**
+ * A run that was resumed, or has waited for an approval, began long before its last start.
+ * @param {Pick<Run, "status" | "submitted_at" | "queued_at" | "started_at" | "finished_at">} run
+ */
 export function timeTaken({ status, submitted_at, queued_at, started_at, finished_at }) {
   const end = status === "running" ? now() : finished_at;
   if (started_at === null || end === null) return "";

@@ -7,12 +7,14 @@ import { Refusal, call, forgetToken, hasToken, keepRefreshing, keepToken, report
 import { html } from "./dom.js";
 import { showHosts } from "./hosts.js";
 import { showList } from "./list.js";
+import { showHistory } from "./pipeline.js";
 import { showRun } from "./run.js";
+import { showUsage } from "./usage.js";
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const signOut = /** @type {HTMLElement} */ (document.getElementById("sign-out"));
 const navigation = /** @type {HTMLElement} */ (document.querySelector("nav"));
-const VIEWS = new Map([["hosts", showHosts]]);
+const VIEWS = new Map(Object.entries({ hosts: showHosts, history: showHistory, usage: showUsage }));
 let view = new AbortController();
 
 async function route() {

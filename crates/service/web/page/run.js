@@ -11,6 +11,7 @@ import { duration, messageOf, moment, now, size, statusOf, timeTaken } from "./f
 import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
 import { LogView } from "./logs.js";
+import { linkToHistory } from "./pipeline.js";
 import { readLastLines } from "./reasons.js";
 import { offerNewRun } from "./rerun.js";
 import { askToRunAgain, spentCommands } from "./resuming.js";
@@ -287,9 +288,11 @@ class RunView {
     const earlier = roots.filter(({ ended }) => isResumed && ended !== undefined && ended < run.queued_at);
     const secondsBefore = earlier.reduce((sum, { requested, ended = 0 }) => sum + ended - requested, 0);
     const linkToRun = (/** @type {string | null} */ id) => id && html("a", { href: linkTo({ run: id }) }, id);
+    const pipeline = run.trigger?.pipeline ?? run.name;
     const facts = {
       [this.about.has_queue ? "Submitted" : "Started"]: moment(run.submitted_at),
       Owner: run.owner,
+      "History of": this.about.has_queue && html("a", { href: linkToHistory(run.team, pipeline) }, pipeline),
       Priority: run.priority,
       Group: run.group,
       "New run of": linkToRun(run.rerun_of),

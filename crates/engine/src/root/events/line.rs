@@ -1,5 +1,6 @@
 //! The events' format.
 
+use super::KindTime;
 use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Status};
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
@@ -108,6 +109,8 @@ pub enum Line {
     },
     EngineTime {
         engine_seconds: f64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        kinds: Vec<KindTime>,
     },
     RunFinished {
         status: Status,
@@ -116,6 +119,8 @@ pub enum Line {
         /// Earlier releases recorded none.
         added_engine_seconds: Option<f64>,
         bytes_redone: u64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        kinds: Vec<KindTime>,
         #[serde(skip_serializing_if = "Option::is_none")]
         subgraph: Option<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -173,10 +178,19 @@ impl From<Event> for Line {
 }
 
 impl Line {
-    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64) -> Self {
+    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64, kinds: Vec<KindTime>) -> Self {
         let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. } = outcome;
         let added_engine_seconds = Some(added_engine_seconds);
-        Self::RunFinished { status, message, engine_seconds, added_engine_seconds, bytes_redone, subgraph, exit_code }
+        Self::RunFinished {
+            status,
+            message,
+            engine_seconds,
+            added_engine_seconds,
+            bytes_redone,
+            kinds,
+            subgraph,
+            exit_code,
+        }
     }
 
     pub(super) fn is_encoded_in(line: &[u8]) -> bool {

@@ -1,6 +1,7 @@
 //! The run's events as JSON Lines: one copy in the state folder, and one where the user asked.
 
 mod file;
+mod kinds;
 mod line;
 mod progress;
 mod relay;
@@ -8,6 +9,7 @@ pub(super) mod rotation;
 mod totals;
 
 pub use file::EventFile;
+pub use kinds::{KindTime, OwnTime};
 pub use line::Line;
 pub use totals::Totals;
 
@@ -112,10 +114,10 @@ impl Events {
     }
 
     /// Adds the last event.
-    pub fn close(&self, outcome: Option<Outcome>, added_engine_seconds: f64) {
+    pub fn close(&self, outcome: Option<Outcome>, added_engine_seconds: f64, kinds: Vec<KindTime>) {
         let mut backlog = self.0.backlog.lock();
         if let Some(outcome) = outcome {
-            Line::run_finished(outcome, added_engine_seconds).encode(&mut backlog.lines);
+            Line::run_finished(outcome, added_engine_seconds, kinds).encode(&mut backlog.lines);
         }
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
@@ -246,7 +248,7 @@ mod tests {
         let (opened, events) = (EventFile::open(file.path(), true).unwrap(), Events::default());
         assert!(EventFile::open(file.path(), false).is_err());
         events.add(Event::EngineLost { engine: 1_000_000_001, reason: "a \"b\"\n".into() }.into());
-        events.close(Some(Outcome::new(Status::NoEngine, "none")), 0.0);
+        events.close(Some(Outcome::new(Status::NoEngine, "none")), 0.0, Vec::new());
         events.add(Event::EngineFinished { engine: 1 }.into());
         events.write_to(vec![opened], |error| panic!("{error}")).now_or_never().unwrap();
 

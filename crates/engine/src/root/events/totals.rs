@@ -1,7 +1,7 @@
 //! What a run has used under all of its roots, as their events record it.
 
 use super::rotation::Rotation;
-use super::{Events, Line};
+use super::{Events, Line, OwnTime};
 use crate::driver::Driver;
 use crate::root::logs::Numbering;
 use bytes::{Buf, BufMut};
@@ -55,7 +55,7 @@ impl Totals {
         for line in events.split(b'\n') {
             let line = line?;
             totals = totals.max(match field.find(&line).and_then(|_| serde_json::from_slice(&line).ok()) {
-                Some(Line::EngineTime { engine_seconds }) => Self { engine_seconds, ..totals },
+                Some(Line::EngineTime { engine_seconds, .. }) => Self { engine_seconds, ..totals },
                 Some(Line::RunFinished { engine_seconds, added_engine_seconds, bytes_redone, .. }) => {
                     // Without that field, the event has one root's seconds.
                     let seconds = engine_seconds + added_engine_seconds.map_or(totals.ended_seconds, |_| 0.0);
@@ -110,11 +110,12 @@ impl Totals {
             tokio::time::sleep((began.elapsed() / RECORDS_PER_AGE).clamp(PERIOD_MIN, PERIOD_MAX)).await;
             // The core's lock may be held for long.
             let driver = driver.clone();
-            let read = move || driver.with_wiring(|wiring| wiring.core.engine_seconds(offshoot_os::now()));
-            let Ok(Some(own)) = tokio::task::spawn_blocking(read).await else { return };
+            let read = move || driver.with_wiring(|wiring| wiring.core.engine_time_by_kind(offshoot_os::now()));
+            let Ok(Some(times)) = tokio::task::spawn_blocking(read).await else { return };
+            let OwnTime { seconds: own, kinds } = times.into();
             if own >= recorded + GROWTH_SECONDS_MIN {
                 recorded = own;
-                events.add(Line::EngineTime { engine_seconds: self.engine_seconds + own });
+                events.add(Line::EngineTime { engine_seconds: self.engine_seconds + own, kinds });
             }
         }
     }

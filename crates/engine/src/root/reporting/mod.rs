@@ -8,8 +8,8 @@ mod notice;
 mod outbox;
 mod summary;
 
-pub use super::events::Totals;
 pub use super::events::rotation::Rotation;
+pub use super::events::{KindTime, Totals};
 pub use super::rolling::kept_from;
 pub use notice::Notice;
 pub use outbox::{Outbox, Report};

@@ -5,7 +5,7 @@ use super::notes::Notes;
 use crate::model::RunStatus;
 use crate::queue::database::Db;
 use crate::queue::rows::{self, Row};
-use crate::queue::{GLANCE_TIME_MAX, compile, moving, persist, waiting};
+use crate::queue::{GLANCE_TIME_MAX, compile, moving, persist, tallies, waiting};
 use crate::root::Traces;
 use crate::{Error, blocking};
 use offshoot_core::{Outcome, Status};
@@ -91,7 +91,13 @@ impl Driver for Supervisor {
         let approvals = persist(|| waiting::approvals(self.row.run.state.clone())).await;
         self.save_for_reuse(false).await;
         let (approvals, ending) = (waiting::describe(&approvals), ending.cloned());
-        self.change_row(move |db, row| waiting::park(db, row, approvals.clone(), ending.as_ref())).await;
+        let replica = self.queue.replica.clone();
+        let park = move |db: &dyn Db, row: &Row| {
+            tallies::note_due(db, &replica, row)
+                .and_then(|()| waiting::park(db, row, approvals.clone(), ending.as_ref()))
+        };
+        self.change_row(park).await;
+        self.queue.tallies.news.notify_one();
     }
 
     async fn conclude(&self, Outcome { status, message, .. }: Outcome, ending: Option<f64>) {
@@ -212,7 +218,6 @@ impl Driver for Supervisor {
 
     async fn account_for_ending(&mut self) {
         let Some(ending) = self.traces().await.ending else { return };
-        self.queue.metrics.add_used_seconds(ending.added_engine_seconds);
         if ending.is_left_to_its_release {
             self.give_back_to_its_release().await;
         }

@@ -8,6 +8,7 @@ mod ports;
 mod postgres;
 mod released;
 mod simulator;
+mod usage;
 
 use super::database::{Database, Db};
 use super::replicas;
@@ -19,6 +20,7 @@ use futures::future::join_all;
 use offshoot_core::Status;
 use offshoot_custody::Witness;
 use std::time::Duration;
+use usage::{any_period_has_the_sum_of_its_charges, usage_is_copied_once_however_often_a_move_is_tried};
 
 /// Each test is given two replicas' connections. With SQLite, they are the same.
 macro_rules! on_both {
@@ -50,6 +52,8 @@ macro_rules! on_both {
 
 on_both!(
     a_failed_job_undoes_only_itself,
+    any_period_has_the_sum_of_its_charges,
+    usage_is_copied_once_however_often_a_move_is_tried,
     each_of_many_lookups_gets_its_own_row_as_it_is_now,
     a_key_makes_one_run_however_many_ask_at_once,
     no_run_is_claimed_twice_and_no_limit_is_passed,

@@ -32,3 +32,16 @@ ALTER TABLE runs ADD COLUMN deadline_at REAL;
 ALTER TABLE runs ADD COLUMN timeout_at REAL;
 CREATE INDEX runs_by_line ON runs (team, priority, status, number) WHERE lacks IS NOT NULL;
 CREATE INDEX runs_by_deadline ON runs (deadline_at) WHERE status = 'waiting';
+
+-- See `tallies/mod.rs`. `json` is what the run's events before `events_offset` add up to. The rest is to be read at `due_at`.
+CREATE TABLE tallies (
+    id TEXT PRIMARY KEY, run_number INTEGER NOT NULL, team TEXT NOT NULL, pipeline TEXT NOT NULL, replica TEXT NOT NULL,
+    due_at REAL, events_offset INTEGER NOT NULL DEFAULT 0, json TEXT NOT NULL DEFAULT '{}'
+) STRICT;
+CREATE INDEX tallies_by_pipeline ON tallies (team, pipeline, run_number);
+CREATE INDEX tallies_due ON tallies (due_at) WHERE due_at IS NOT NULL;
+-- See `tallies/usage.rs`. `needs` is JSON, or empty if they aren't known.
+CREATE TABLE usage (
+    span_ms INTEGER NOT NULL, start_ms INTEGER NOT NULL, team TEXT NOT NULL, pipeline TEXT NOT NULL, needs TEXT NOT NULL,
+    seconds REAL NOT NULL, PRIMARY KEY (span_ms, start_ms, team, pipeline, needs)
+) STRICT, WITHOUT ROWID;

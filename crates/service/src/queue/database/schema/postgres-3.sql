@@ -18,3 +18,16 @@ CREATE TABLE watches (
 );
 CREATE INDEX watches_open ON watches (audience) WHERE is_open;
 CREATE TABLE heads (pipeline TEXT COLLATE "C" NOT NULL, name TEXT COLLATE "C" NOT NULL, json TEXT NOT NULL, PRIMARY KEY (pipeline, name));
+
+DROP TABLE IF EXISTS tallies, usage;
+CREATE TABLE tallies (
+    id TEXT COLLATE "C" PRIMARY KEY, run_number BIGINT NOT NULL, team TEXT COLLATE "C" NOT NULL,
+    pipeline TEXT COLLATE "C" NOT NULL, replica TEXT NOT NULL, due_at FLOAT8, events_offset BIGINT NOT NULL DEFAULT 0,
+    json TEXT NOT NULL DEFAULT '{}'
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 20000);
+CREATE INDEX tallies_by_pipeline ON tallies (team, pipeline, run_number);
+CREATE INDEX tallies_due ON tallies (due_at) WHERE due_at IS NOT NULL;
+CREATE TABLE usage (
+    span_ms BIGINT NOT NULL, start_ms BIGINT NOT NULL, team TEXT COLLATE "C" NOT NULL, pipeline TEXT COLLATE "C" NOT NULL,
+    needs TEXT COLLATE "C" NOT NULL, seconds FLOAT8 NOT NULL, PRIMARY KEY (span_ms, start_ms, team, pipeline, needs)
+);
