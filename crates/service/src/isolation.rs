@@ -122,6 +122,9 @@ pub fn check_more_grants(options: &ServeOptions, kept: Vec<(&str, PathBuf)>, giv
         ("--metrics-token-file", options.metrics_token_file.clone()),
         ("--orchestrator-token-file", options.orchestrator_token_file.clone()),
         ("--webhook-token-file", options.webhook_token_file.clone()),
+        ("--proxy-secret-file", options.sign_in.proxy_secret_file.clone()),
+        ("--user-file", options.sign_in.user_file.clone()),
+        ("--read-user-file", options.sign_in.read_user_file.clone()),
         ("--secrets-key-file", options.secrets_key_file.clone()),
         ("--tls-key", options.tls_key.clone()),
     ];

@@ -140,6 +140,8 @@ pub struct ServeOptions {
     pub teams: crate::isolation::TeamOptions,
     #[command(flatten)]
     pub policy: crate::policy::Policy,
+    #[command(flatten)]
+    pub sign_in: crate::sign_in::SignInOptions,
     #[command(flatten, next_help_heading = "Local engines")]
     pub local: LocalOptions,
     #[command(flatten)]

@@ -4,6 +4,7 @@ use crate::folder::RunFolder;
 use crate::http::{App, Listener};
 use crate::queue::{Address, Queue};
 use crate::runs::Runs;
+use crate::sign_in::Proxy;
 use crate::teams::{self, Teams};
 use crate::tokens::{Right, TOKEN_FILE, Tokens, new_token};
 use crate::{Error, Result, ServeOptions};
@@ -54,6 +55,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         crate::isolation::check_grants(&options)?;
         // Nothing has started if a given file is wrong. The default one may come from the database.
         let mut tokens = given_tokens(&options)?;
+        let proxy = Proxy::of(&options)?;
         teams::check_at_start(&tokens, &options)?;
         let executable = executable()?;
         let registry = Arc::new(registry);
@@ -69,7 +71,7 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
         let teams = Teams::of(&tokens, &queue).await?;
         queue.start_pipelines().await;
         ready(&listener.url());
-        listener.serve(App::new(Runs::Queue(queue), tokens, teams, registry, executable)).await
+        listener.serve(App::new(Runs::Queue(queue), tokens, teams, registry, executable).behind(proxy)).await
     })
 }
 
@@ -138,6 +140,9 @@ fn given_tokens(options: &ServeOptions) -> Result<Tokens> {
         [(Right::Write, token_file), (Right::Read, read_token_file), (Right::Metrics, metrics_token_file)]
     {
         file.iter().try_for_each(|file| tokens.grant_file(right, file))?;
+    }
+    for (right, file) in [(Right::Write, &options.sign_in.user_file), (Right::Read, &options.sign_in.read_user_file)] {
+        file.iter().try_for_each(|file| tokens.grant_users(right, file))?;
     }
     Ok(tokens)
 }

@@ -33,9 +33,17 @@ pub struct Holder {
     pub hash: blake3::Hash,
 }
 
-/// One line of a file of tokens.
+/// What the lines of a file start with.
+#[derive(Clone, Copy)]
+enum Listing {
+    Tokens,
+    /// Names that a [proxy](crate::sign_in) vouches for. In all else, a user is like a token of that name.
+    Users,
+}
+
+/// One line of a file of tokens or of users.
 struct Line<'a> {
-    token: &'a str,
+    hash: blake3::Hash,
     name: Option<&'a str>,
     team: Option<&'a str>,
 }
@@ -56,10 +64,13 @@ pub type Known = Arc<Vec<Listed>>;
 pub struct Tokens {
     fixed: Known,
     files: Vec<Mutex<TokenFile>>,
+    /// The last answer of [`Self::writers`].
+    writers: Mutex<(Vec<Known>, Known)>,
 }
 
 struct TokenFile {
     path: PathBuf,
+    listing: Listing,
     right: Right,
     /// As it was before it was read.
     identity: Option<FileIdentity>,
@@ -68,27 +79,55 @@ struct TokenFile {
 
 impl Tokens {
     pub fn grant(&mut self, right: Right, token: &str) {
-        Arc::make_mut(&mut self.fixed).push(Line { token, name: None, team: None }.listed(right));
+        Arc::make_mut(&mut self.fixed)
+            .push(Line { hash: blake3::hash(token.as_bytes()), name: None, team: None }.listed(right));
     }
 
     /// The file must be sound now. It is read again whenever it has changed.
     pub fn grant_file(&mut self, right: Right, path: &Path) -> Result {
         read_tokens(path)?;
-        self.files.push(Mutex::new(TokenFile { path: path.into(), right, identity: None, known: Known::default() }));
+        self.add_file(right, path, Listing::Tokens);
         Ok(())
     }
 
+    /// The same for users. It may have none.
+    pub fn grant_users(&mut self, right: Right, path: &Path) -> Result {
+        let wrong = |why: String| Error::Invalid(format!("cannot use the users in `{}`: {why}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|error| wrong(error.to_string()))?;
+        lines(&text, Listing::Users).try_for_each(|line| line.map(drop)).map_err(wrong)?;
+        self.add_file(right, path, Listing::Users);
+        Ok(())
+    }
+
+    fn add_file(&mut self, right: Right, path: &Path, listing: Listing) {
+        let (path, known) = (path.into(), Known::default());
+        self.files.push(Mutex::new(TokenFile { path, listing, right, identity: None, known }));
+    }
+
     pub fn find(&self, token: &str) -> Option<Listed> {
-        let given = blake3::hash(token.as_bytes());
+        self.find_hash(blake3::hash(token.as_bytes()))
+    }
+
+    pub fn find_user(&self, name: &str) -> Option<Listed> {
+        self.find_hash(hash_of_user(name))
+    }
+
+    fn find_hash(&self, given: blake3::Hash) -> Option<Listed> {
         let find = |known: &Known| known.iter().find(|listed| listed.hash == given).cloned();
         let listed = self.files.iter().filter_map(|file| find(file.lock().current()));
         listed.chain(find(&self.fixed)).max_by_key(|listed| listed.right)
     }
 
-    /// Those that may submit.
+    /// Those that may submit. It is the same allocation until a file changes.
     pub fn writers(&self) -> Known {
-        let file = self.files.iter().map(Mutex::lock).find(|file| file.right == Right::Write);
-        file.map(|mut file| file.current().clone()).unwrap_or_default()
+        let (parts, all) = &mut *self.writers.lock();
+        let files = self.files.iter().map(Mutex::lock).filter(|file| file.right == Right::Write);
+        let current = Vec::from_iter(files.map(|mut file| file.current().clone()));
+        if !current.iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr)) {
+            *all = Arc::new(current.iter().flat_map(|part| part.iter().cloned()).collect());
+            *parts = current;
+        }
+        all.clone()
     }
 }
 
@@ -108,7 +147,7 @@ impl TokenFile {
             let text = std::fs::read_to_string(&self.path).inspect_err(|error| complain(error));
             self.identity = identity.filter(|_| text.is_ok());
             let text = text.unwrap_or_default();
-            let sound = lines(&text).filter_map(|line| line.inspect_err(|why| complain(why)).ok());
+            let sound = lines(&text, self.listing).filter_map(|line| line.inspect_err(|why| complain(why)).ok());
             self.known = Arc::new(sound.map(|line| line.listed(self.right)).collect());
         }
         &self.known
@@ -117,7 +156,7 @@ impl TokenFile {
 
 impl Line<'_> {
     fn listed(&self, right: Right) -> Listed {
-        let hash = blake3::hash(self.token.as_bytes());
+        let hash = self.hash;
         let name = self.name.map_or_else(|| default_name(&hash.to_hex()), String::from);
         Listed { hash, right, name, team: self.team.map(String::from) }
     }
@@ -127,18 +166,33 @@ pub fn default_name(hash: &str) -> String {
     format!("token-{hash:.8}")
 }
 
-/// Each line is `TOKEN [NAME [TEAM]]`. A word that starts with `#` begins a comment.
-fn lines(text: &str) -> impl Iterator<Item = Result<Line<'_>, String>> {
-    text.trim_start_matches('\u{feff}').lines().zip(1..).filter_map(|(line, number)| {
-        let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
-        let (token, name, team) = (words.next()?, words.next(), words.next());
-        Some(if token.len() < TOKEN_BYTES_MIN || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            Err(format!("line {number} must start with a token of at least {TOKEN_BYTES_MIN} ASCII characters"))
-        } else if words.next().is_some() {
-            Err(format!("line {number} has more than a token, a name and a team"))
-        } else {
-            Ok(Line { token, name, team })
-        })
+/// No token has such a hash, so a user's name is of no use as one.
+fn hash_of_user(name: &str) -> blake3::Hash {
+    blake3::derive_key("offshoot user 1", name.as_bytes()).into()
+}
+
+/// Of each line that has any, with its number. A word that starts with `#` begins a comment.
+fn words(text: &str) -> impl Iterator<Item = (Vec<&str>, usize)> {
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    let lines = lines.map(|line| Vec::from_iter(line.split_whitespace().take_while(|word| !word.starts_with('#'))));
+    lines.zip(1..).filter(|(words, _)| !words.is_empty())
+}
+
+/// Each line is `TOKEN [NAME [TEAM]]`, or `USER [TEAM]`.
+fn lines(text: &str, listing: Listing) -> impl Iterator<Item = Result<Line<'_>, String>> {
+    words(text).map(move |(words, number)| {
+        let (first, second, third) = (words[0], words.get(1).copied(), words.get(2).copied());
+        match listing {
+            Listing::Users if third.is_some() => Err(format!("line {number} has more than a user and a team")),
+            Listing::Users => Ok(Line { hash: hash_of_user(first), name: Some(first), team: second }),
+            Listing::Tokens if first.len() < TOKEN_BYTES_MIN || !first.bytes().all(|byte| byte.is_ascii_graphic()) => {
+                Err(format!("line {number} must start with a token of at least {TOKEN_BYTES_MIN} ASCII characters"))
+            }
+            Listing::Tokens if words.len() > 3 => {
+                Err(format!("line {number} has more than a token, a name and a team"))
+            }
+            Listing::Tokens => Ok(Line { hash: blake3::hash(first.as_bytes()), name: second, team: third }),
+        }
     })
 }
 
@@ -155,7 +209,7 @@ pub fn ensure_token_file(path: &Path) -> Result {
 pub fn read_tokens(path: &Path) -> Result<Vec<String>> {
     let wrong = |why: String| Error::Invalid(format!("cannot use the tokens in `{}`: {why}", path.display()));
     let text = std::fs::read_to_string(path).map_err(|error| wrong(error.to_string()))?;
-    let tokens: Vec<String> =
-        lines(&text).map(|line| Ok(line?.token.into())).collect::<Result<_, _>>().map_err(wrong)?;
+    lines(&text, Listing::Tokens).try_for_each(|line| line.map(drop)).map_err(wrong)?;
+    let tokens = Vec::from_iter(words(&text).map(|(words, _)| words[0].to_owned()));
     if tokens.is_empty() { Err(wrong("it has none".into())) } else { Ok(tokens) }
 }

@@ -43,6 +43,7 @@ mod reports;
 mod restoring;
 mod roots_on_hosts;
 mod shared_state;
+mod sign_in;
 mod standby;
 mod standing;
 mod submit;

@@ -1,4 +1,4 @@
-//! The HTTP API. Every path but the page's own files, the hooks and those for identities needs a token.
+//! The HTTP API. Every path but the page's own files, the hooks and those for identities needs a token, or a user who has signed in.
 
 mod across_runs;
 mod approvals;
@@ -26,8 +26,9 @@ pub use source::Source;
 use crate::Error;
 use crate::model::Problem;
 use crate::runs::Runs;
+use crate::sign_in::Proxy;
 use crate::teams::Teams;
-use crate::tokens::{Holder, Right, Tokens};
+use crate::tokens::{Holder, Listed, Right, Tokens};
 use axum::extract::{DefaultBodyLimit, RawPathParams, Request, State};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -60,6 +61,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
 pub struct App {
     runs: Runs,
     tokens: Tokens,
+    proxy: Option<Proxy>,
     teams: Teams,
     registry: Arc<Registry>,
     growth: growth::Growth,
@@ -79,6 +81,7 @@ impl App {
         Self {
             runs,
             tokens,
+            proxy: None,
             teams,
             registry,
             growth: Default::default(),
@@ -88,6 +91,21 @@ impl App {
             inspections,
             downloads: Semaphore::new(DOWNLOADS_AT_ONCE_MAX).into(),
         }
+    }
+
+    pub fn behind(self, proxy: Option<Proxy>) -> Self {
+        Self { proxy, ..self }
+    }
+
+    /// A known token goes first. A proxy may add an `Authorization` of its own.
+    fn identify(&self, request: &Request) -> Option<Result<Listed, String>> {
+        let token = header_text(request, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
+        let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        token.and_then(|(_, token)| self.tokens.find(token.trim())).map(Ok).or_else(|| {
+            let unlisted = |user| format!("`{user}` has signed in, but is in no --user-file or --read-user-file");
+            let user = self.proxy.as_ref()?.user(request.method(), request.headers())?;
+            Some(user.and_then(|user| self.tokens.find_user(user).ok_or_else(|| unlisted(user))))
+        })
     }
 
     fn only_team<'a>(&self, holder: &'a Holder) -> Option<&'a str> {
@@ -139,11 +157,13 @@ fn router(app: App) -> Router {
 
 /// Checks the token and the limits, before any of the body is read.
 async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response {
-    let token = header_text(&request, header::AUTHORIZATION).and_then(|value| value.split_once(' '));
-    let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let Some(listed) = token.and_then(|(_, token)| app.tokens.find(token.trim())) else {
-        let refusal = problem(StatusCode::UNAUTHORIZED, "the service's token is missing or wrong".into());
-        return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
+    let listed = match app.identify(&request) {
+        Some(Ok(listed)) => listed,
+        Some(Err(why)) => return problem(StatusCode::FORBIDDEN, why),
+        None => {
+            let refusal = problem(StatusCode::UNAUTHORIZED, "the service's token is missing or wrong".into());
+            return ([(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
+        }
     };
     let is_write = ![Method::GET, Method::HEAD].contains(request.method());
     let holder = match &app.runs {

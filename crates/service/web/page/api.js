@@ -1,4 +1,5 @@
 // The service's API. The token stays in this site's storage in the browser and goes in a header, so no other site can use it.
+// Behind a sign-in proxy there is none, and the service checks each request's origin.
 
 /**
  * @typedef {{ has_queue: boolean, may_write: boolean, name: string }} About
@@ -82,10 +83,13 @@ export function hasToken() {
 export async function request(path, signal, method = "GET", body, moreHeaders = {}) {
   const headers = {
     ...moreHeaders,
-    authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
+    ...(hasToken() ? { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` } : {}),
     "content-type": "application/json",
   };
-  const response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) }).catch((error) => {
+  // With the page's own policy, a browser may hide the origin.
+  /** @type {RequestInit} */
+  const options = { method, headers, signal, body: JSON.stringify(body), referrerPolicy: "same-origin" };
+  const response = await fetch(`v1/${path}`, options).catch((error) => {
     throw method === "POST" ? new Unanswered() : error;
   });
   if (response.ok) return response;

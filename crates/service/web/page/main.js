@@ -4,7 +4,7 @@
 /** @import { About, RunPage } from "./api.js" */
 import { amend, here } from "./address.js";
 import { Refusal, call, forgetToken, hasToken, keepRefreshing, keepToken, report } from "./api.js";
-import { html } from "./dom.js";
+import { html, show } from "./dom.js";
 import { showHosts } from "./hosts.js";
 import { showList } from "./list.js";
 import { showHistory } from "./pipeline.js";
@@ -13,6 +13,7 @@ import { showUsage } from "./usage.js";
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const signOut = /** @type {HTMLElement} */ (document.getElementById("sign-out"));
+const user = /** @type {HTMLElement} */ (document.getElementById("user"));
 const navigation = /** @type {HTMLElement} */ (document.querySelector("nav"));
 const VIEWS = new Map(Object.entries({ hosts: showHosts, history: showHistory, usage: showUsage }));
 let view = new AbortController();
@@ -28,13 +29,13 @@ async function route() {
     amend({ token: null });
   }
   signOut.hidden = !hasToken();
-  if (!hasToken()) return askForToken();
+  show(user);
   const { signal } = view;
   try {
     await keepRefreshing(signal, () => open(run, signal));
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;
-    askForToken(error);
+    if (!signal.aborted) askForToken(hasToken() ? error : undefined);
   }
 }
 
@@ -42,6 +43,7 @@ async function route() {
 async function open(id, signal) {
   /** @type {About} */
   const about = await call("about", signal);
+  show(user, hasToken() ? "" : about.name);
   navigation.hidden = !about.has_queue;
   const showView = about.has_queue && VIEWS.get(here().view ?? "");
   if (showView) return showView(main, signal);
@@ -73,6 +75,7 @@ function askForToken(refusal) {
   });
   main.replaceChildren(form);
   signOut.hidden = navigation.hidden = true;
+  show(user);
   report(refusal);
   input.focus();
 }

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { after } from "node:test";
 import { chromium } from "playwright-core";
 
-const PATIENCE_MS = 90_000;
+export const PATIENCE_MS = 90_000;
 export const binary = process.env.OFFSHOOT ?? "offshoot";
 export const folder = mkdtempSync(join(tmpdir(), "offshoot-page-"));
 /** @type {import("node:child_process").ChildProcess[]} */
