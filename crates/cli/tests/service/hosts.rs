@@ -14,11 +14,13 @@ fn a_service_by_itself_shows_its_machine_and_why_runs_wait() {
     let service = Service::new(&["--capacity=1", "--concurrency=2"]);
     let first = service.submit_held("first");
     let [second, third] = ["second", "third"].map(|name| service.submit(&service.submission(name)));
-    let list = hosts_once(&service, &service.token(), |list| list["waiting"].to_string().contains("capacity is 1"));
+    let list = hosts_once(&service, &service.token(), |list| {
+        list["waiting"].to_string().contains("capacity is 1") && list["hosts"][0]["runs"][0]["id"] == first
+    });
     let host = &list["hosts"][0];
     assert_eq!(host["name"], offshoot_os::host_name());
     assert_eq!(host["load"], json!({ "engines": { "reserved": 1, "offered": 1 } }));
-    assert_eq!((&host["runs"][0]["id"], &host["runs"][0]["engines"]), (&json!(first), &json!(1)));
+    assert_eq!(host["runs"][0]["engines"], 1);
 
     service.release("first");
     for id in [first, second, third] {
@@ -27,6 +29,21 @@ fn a_service_by_itself_shows_its_machine_and_why_runs_wait() {
     let is_idle = |list: &Value| list["hosts"][0]["load"]["engines"]["reserved"] == 0;
     let list = hosts_once(&service, &service.token(), is_idle);
     assert_eq!((&list["hosts"][0]["runs"], &list["waiting"]), (&json!([]), &json!([])));
+}
+
+#[test]
+fn a_run_that_no_host_suits_says_so() {
+    let mut service = Service::stopped();
+    service.write("token", "0123456789abcdef");
+    let words = ["orchestrator", "--token-file=token", "--listen=127.0.0.1:0"];
+    let (_orchestrator, url) = Process::announced(&mut service.offshoot(&words));
+    service.start(&["--orchestrator", &url, "--orchestrator-token-file=token"]);
+    let id = service.submit(&service.submission("a"));
+    let list =
+        hosts_once(&service, &service.token(), |list| list["waiting"].to_string().contains("no host has joined"));
+    assert_eq!((&list["waiting"][0]["id"], &list["hosts"]), (&json!(id), &json!([])));
+    service.order(&id, "cancel", 200);
+    service.expect(&id, "cancelled");
 }
 
 #[test]
@@ -55,8 +72,8 @@ fn an_isolated_team_sees_the_whole_load_and_only_its_own_runs() {
     service.write("readers", "the-token-of-a-reader");
     let words = ["orchestrator", "--token-file=token", "--listen=127.0.0.1:0", "--warm=0"];
     let (_orchestrator, url) = Process::announced(&mut service.offshoot(&words));
-    let words = ["host", &url, "--token-file=token", "--name=only", "--scratch=only", "--engines=2", "--isolate"];
-    let _host = Process(service.offshoot(&words).spawn().unwrap());
+    let words = ["host", &url, "--name=only", "--scratch=only", "--engines=2", "--isolate"];
+    let _host = Process(service.offshoot(&words).env("OFFSHOOT_TOKEN", "0123456789abcdef").spawn().unwrap());
     let access = ["--token-file=tokens", "--read-token-file=readers", "--isolate", "--team-concurrency=1"];
     service.start(&[&["--orchestrator", &url, "--orchestrator-token-file=token"], &access[..]].concat());
     let program = r#"treatment main() { sh("sleep 600") on engine() }"#;

@@ -580,7 +580,10 @@ impl<B: Backend> Scheduler<B> {
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }
             // A run that is older than this orchestrator may have used machines that have yet to come back.
-            Placement::Refused { reason, permanent } => self.refuse(key, reason, permanent && born_ms >= 0),
+            Placement::Refused { reason, permanent } => {
+                self.note_refusal(key.session, needs, &reason);
+                self.refuse(key, reason, permanent && born_ms >= 0);
+            }
         }
         self.edit(key.session, |run| run.take_waiting(key.engine));
         true

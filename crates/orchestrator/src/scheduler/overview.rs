@@ -4,11 +4,23 @@ use super::Scheduler;
 use crate::backend::{Backend, Key};
 use crate::overview::{HostOverview, HostState, Overview, Wait};
 use crate::protocol::Session;
+use offshoot_graph::Needs;
 use std::collections::{BTreeMap, HashMap};
+
+/// Of one run.
+const REFUSALS_MAX: usize = 64;
 
 impl<B: Backend> Scheduler<B> {
     pub(crate) fn note_served_as(&mut self, session: Session, id: String) {
         self.runs.entry(session).and_modify(|run| run.served_as = id);
+    }
+
+    pub(super) fn note_refusal(&mut self, session: Session, needs: &Needs, reason: &str) {
+        let Some(run) = self.runs.get_mut(&session) else { return };
+        if run.refusals.len() >= REFUSALS_MAX {
+            run.refusals.pop_first();
+        }
+        run.refusals.insert(needs.clone(), reason.into());
     }
 
     /// Each host comes with the back end's names for its engines.
@@ -26,6 +38,14 @@ impl<B: Backend> Scheduler<B> {
             let reason = queue.blocked_by.as_ref().map_or("its turn to start", |blockage| &blockage.reason);
             let runs = queue.teams.values().flatten().map(|rank| self.runs[&rank.key.session].served_as.clone());
             waits.extend(runs.map(|run| Wait { run, needs: needs.clone(), reason: reason.into() }));
+        }
+        // A run that was refused asks again after a pause, and is in no queue meanwhile.
+        for run in self.runs.values().filter(|run| run.absent_since.is_none()) {
+            for (needs, _) in run.unmet.iter().filter(|(needs, _)| run.waiting_for(needs).next().is_none()) {
+                let wait =
+                    |reason: &String| Wait { run: run.served_as.clone(), needs: needs.clone(), reason: reason.clone() };
+                waits.extend(run.refusals.get(needs).map(wait));
+            }
         }
         Overview { hosts: hosts.into_iter().map(describe).collect(), waits }
     }

@@ -55,6 +55,8 @@ pub(super) struct Run {
     pub pressed_at: Option<Duration>,
     /// What it last said that it lacks.
     pub unmet: Vec<(Needs, u32)>,
+    /// Why the back end last refused it each of those, for an overview.
+    pub refusals: BTreeMap<Needs, String>,
     /// How long it has proved to be, from 0, as of its last change or review.
     pub length: u32,
     /// The most engines that it has held and asked for at once.

@@ -1,7 +1,7 @@
 // The view of the hosts, with a real orchestrator and two hosts at one address.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { folder, photograph, post, see, startProcess, startServer, withPage } from "./harness.js";
@@ -12,10 +12,11 @@ const HOG = `treatment main(gate: String) {
 }`;
 
 test("hosts have their names, loads and runs, and a run that finds them full says so", async () => {
-  writeFileSync(join(folder, "token"), TOKEN);
+  mkdirSync(join(folder, "keys"));
+  for (const name of ["token", "keys/token"]) writeFileSync(join(folder, name), TOKEN);
   const orchestrator = await startServer("orchestrator", "--token-file=token", "--listen=127.0.0.1:0", "--warm=0");
   const names = ["<b>left", "right"];
-  const usual = ["--token-file=token", "--engines=1", "--tags=big"];
+  const usual = ["--token-file=keys/token", "--engines=1", "--tags=big"];
   names.forEach((name, index) => startProcess("host", orchestrator, `--name=${name}`, `--scratch=${index}`, ...usual));
   const engines = ["--orchestrator", orchestrator, "--orchestrator-token-file=token"];
   const url = await startServer("serve", "--listen=127.0.0.1:0", "--data=own", "--token-file=token", ...engines);

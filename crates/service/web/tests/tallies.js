@@ -13,7 +13,7 @@ async function get(path) {
 
 test("a run leads to its history, which has each step's change and the flaky test, and usage leads there too", async () => {
   const program = `treatment main(n: Int) {
-    let build = sh("sleep {n}") on engine(tags: ["big"])
+    let build = exec(["sleep", "{n}"]) on engine(tags: ["big"])
     let unit = sh('''echo "<testsuite><testcase name='moody'>$FAULT</testcase></testsuite>" > r.xml''',
       env: { FAULT: if n == 1 { "<failure/>" } else { "" } }, reports: ["r.xml"], after: [build])
   }`;
@@ -25,14 +25,14 @@ test("a run leads to its history, which has each step's change and the flaky tes
     await page.locator(".facts").getByRole("link", { name }).click();
     await see(page, "h1", `History of ${name}`);
     await see(page, ".past tbody tr:nth-child(3)", "abc");
-    for (const step of ["build/sh", "unit/sh"])
+    for (const step of ["build/exec", "unit/sh"])
       await page.locator(".trends tr", { hasText: step }).locator("rect").nth(2).waitFor();
     await see(page, ".flaky tr", new RegExp(`^moody.*abc${flaky}\\w{32}$`));
     const { runs } = await get(`history?pipeline=${encodeURIComponent(name)}`);
-    const [first, last] = [runs[2], runs[0]].map((run) => run.steps["build/sh"].seconds);
+    const [first, last] = [runs[2], runs[0]].map((run) => run.steps["build/exec"].seconds);
     assert.ok(last >= 2);
     const change = `${duration(first)}${duration(last)}${last < first ? "−" : "+"}${duration(Math.abs(last - first))}`;
-    await see(page, ".trends tr:has(code:text-is('build/sh'))", change);
+    await see(page, ".trends tr:has(code:text-is('build/exec'))", change);
     await photograph(page, "history");
 
     await page.getByRole("link", { name: "Usage" }).click();
