@@ -66,8 +66,10 @@ fn page(db: &dyn Db, team: &str, pipeline: &str, before: i64, limit: u32) -> Res
     let has_more = tallies.len() > limit as usize;
     tallies.truncate(limit as usize);
     let (next, mut found) = (tallies.last().filter(|_| has_more).map(|(number, ..)| *number), Vec::new());
-    for (_, id, json) in tallies {
-        match rows::get(db, &id) {
+    let ids = Vec::from_iter(tallies.iter().map(|(_, id, _)| &**id));
+    let rows = Vec::from_iter(ids.chunks(rows::IDS_AT_ONCE_MAX).flat_map(|ids| rows::get_each(db, ids)));
+    for ((.., json), row) in tallies.into_iter().zip(rows) {
+        match row {
             Err(crate::Error::NotFound) => {}
             row => found.push((row?, json)),
         }
