@@ -6,7 +6,7 @@ import subprocess
 
 # These wait for the quiet phase, and take this many of its 20 slots.
 QUIET = {
-    # Hundreds of engines, two tests at a time. The tree's pools don't fill if their root is starved.
+    # Hundreds of engines, two tests at a time.
     "tree_uses_80_engines": 9,
     "limits::memory::a_storm": 9,
     # `strace` stops it at every system call, under the same lock of the kernel that other tests' forks take.

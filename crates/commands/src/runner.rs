@@ -11,6 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tokio::sync::watch;
 
+/// From here on, the limit's slack covers a guard however much of its code the system maps.
+const AMPLE_MEMORY_BYTES: u64 = 128 << 20;
 const GRACE_DEFAULT: Duration = Duration::from_secs(5);
 /// How much longer than the grace period a shutdown waits for a guard that doesn't answer.
 const SHUTDOWN_SLACK: Duration = Duration::from_secs(5);
@@ -25,6 +27,7 @@ const FREEZE_LEAD_MAX: Duration = Duration::from_secs(1);
 pub struct Runner {
     runtime: tokio::runtime::Handle,
     guard_command: Vec<OsString>,
+    is_memory_small: bool,
     events: Events,
     resources: Arc<Resources>,
     lease: GuardLease,
@@ -72,12 +75,19 @@ impl Runner {
         let scratch = std::path::absolute(&scratch).unwrap_or(scratch);
         let resources = Arc::new(Resources::new(scratch, GRACE_DEFAULT));
         let (lease, lease_runtime, unfinished) = (GuardLease::default(), runtime.clone(), watch::Sender::new(()));
-        Self { runtime, guard_command, events, resources, lease, lease_runtime, unfinished, state: Arc::default() }
+        let (state, is_memory_small) = Default::default();
+        Self { runtime, guard_command, is_memory_small, events, resources, lease, lease_runtime, unfinished, state }
     }
 
     /// Has the guard hear of its lease from this runtime, so that it does while the other is held up.
     pub fn with_lease_runtime(mut self, runtime: tokio::runtime::Handle) -> Self {
         self.lease_runtime = runtime;
+        self
+    }
+
+    /// Tells it the limit that the engine and its guard share.
+    pub fn with_memory(mut self, memory_bytes: u64) -> Self {
+        self.is_memory_small = memory_bytes < AMPLE_MEMORY_BYTES;
         self
     }
 
@@ -134,7 +144,11 @@ impl Runner {
             return;
         }
         let guard = state.guard.take().filter(|guard| guard.is_alive()).unwrap_or_else(|| {
-            Guard::start(&self.runtime, &self.lease_runtime, &self.guard_command, self.lease.0.subscribe())
+            let guard = Guard::start(&self.runtime, &self.lease_runtime, &self.guard_command, self.lease.0.subscribe());
+            if self.is_memory_small {
+                guard.spare_memory();
+            }
+            guard
         });
         state.guard = Some(guard.clone());
         self.resources.snapshots.note_command();

@@ -179,7 +179,7 @@ impl Child<'_> {
             false => driver.hand_in_event(id, event),
         };
         let runner = commands::runner(&self.runtime, events, commands.as_ref().unwrap_or(scratch), settings.grace)?;
-        let runner = runner.with_lease_runtime(self.leases.runtime.clone());
+        let runner = runner.with_lease_runtime(self.leases.runtime.clone()).with_memory(membership.memory_bytes);
         runner.set_locale(locale.clone());
         self.own_disk.iter().for_each(|disk| runner.work_on(disk.clone()));
         if std::env::var_os(Lack::MOVES_VARIABLE).is_some() {

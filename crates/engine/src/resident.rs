@@ -17,6 +17,7 @@ const TRIM_TIME_PARTS: u32 = 5;
 const RELEASE_CODE_WITHIN_BYTES: u64 = 40 << 20;
 /// Few engines may come this near, since all mappings of the program on a machine share one lock.
 const SPARE_CODE_WITHIN_BYTES: u64 = 24 << 20;
+const CODE_PIECE_PAGES: usize = 2;
 /// An engine whose heap has grown this much is busy with data. What a lavish heap keeps needs a limit of this size.
 const LAVISH_HEAP_BYTES_MIN: u64 = 2 << 20;
 const LAVISH_MEMORY_BYTES_MIN: u64 = 192 << 20;
@@ -84,7 +85,7 @@ impl Resident {
 
     fn shrink_code(&self, room_bytes: u64) {
         if room_bytes < SPARE_CODE_WITHIN_BYTES && self.has_released_code.is_completed() {
-            self.has_spared_code.call_once(offshoot_os::map_code_sparingly);
+            self.has_spared_code.call_once(|| offshoot_os::map_code_sparingly(CODE_PIECE_PAGES));
         } else if room_bytes < RELEASE_CODE_WITHIN_BYTES {
             self.has_released_code.call_once(offshoot_os::release_code_pages);
         }

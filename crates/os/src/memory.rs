@@ -15,10 +15,10 @@ pub fn release_code_pages() {
 /// Lets go of the program's code, and has it come back in small pieces. It takes a few milliseconds, and slows `fork`.
 ///
 /// For each page that is used, Linux maps 64 KiB to 2 MiB of its neighbours, but never past the end of a mapping.
-pub fn map_code_sparingly() {
+pub fn map_code_sparingly(piece_pages: usize) {
     #[cfg(target_os = "linux")]
     for segment in code_segments() {
-        let piece_bytes = 2 * page_bytes();
+        let piece_bytes = piece_pages * page_bytes();
         for start in segment.clone().step_by(2 * piece_bytes) {
             // SAFETY: code is left out of dumps anyway, so this only makes the piece a mapping of its own.
             unsafe { libc::madvise(start as *mut _, piece_bytes.min(segment.end - start), libc::MADV_DONTDUMP) };

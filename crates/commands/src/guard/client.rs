@@ -197,6 +197,10 @@ impl Guard {
         self.send(Request::Slots(path_bytes(base).to_vec()), Vec::new());
     }
 
+    pub fn spare_memory(&self) {
+        self.send(Request::SpareMemory, Vec::new());
+    }
+
     pub fn is_alive(&self) -> bool {
         self.alive.load(Ordering::Relaxed)
     }

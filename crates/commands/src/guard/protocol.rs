@@ -16,6 +16,8 @@ pub enum Request {
     Folder(Vec<u8>),
     /// Where a command has taken a folder that outlasts the engine.
     Slots(Vec<u8>),
+    /// Its engine's memory is so small that the guard's code matters.
+    SpareMemory,
     Lease(Lease),
     /// Whether the end of the lease is to freeze the attempt, and not kill it.
     Protect {

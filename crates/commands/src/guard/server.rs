@@ -33,6 +33,8 @@ pub const TERMINATED_STATUS: i64 = 128 + 15;
 const SHUTDOWN_SPREAD: Duration = Duration::from_secs(2);
 /// A command that SIGTERM has killed is reported this much later, in case the guard's own is on its way.
 const OWN_SIGNAL_WAIT: Duration = Duration::from_millis(300);
+/// Smaller ones would save more, and slow each `fork` more.
+const CODE_PIECE_PAGES: usize = 8;
 
 /// Serves the engine that started this process, and exits once that engine is gone.
 pub fn guard_main() -> ! {
@@ -273,6 +275,7 @@ impl Server {
         match request {
             Request::Folder(path) => self.folder = Some(path_from_bytes(&path)),
             Request::Slots(path) => _ = self.slots.insert(path_from_bytes(&path)),
+            Request::SpareMemory => offshoot_os::map_code_sparingly(CODE_PIECE_PAGES),
             Request::Lease(lease) => (self.lease, self.wards.freeze_at) = (Some(lease.until), Some(lease.freeze_at)),
             Request::Protect { account, is_protected: true } => self.wards.protect(account),
             Request::Protect { account, .. } => self.unprotect(account),

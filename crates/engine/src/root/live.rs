@@ -105,7 +105,8 @@ impl Live {
         let listener = driver.clone();
         let events = move |id, event| listener.hand_in_event(id, event);
         let runner = commands::runner(runtime, events, scratch.commands.as_ref().unwrap_or(&folder), settings.grace)
-            .map_err(cannot("find this program's file"))?;
+            .map_err(cannot("find this program's file"))?
+            .with_memory(memory_bytes);
         runner.set_locale(launch.locale.clone());
         let store_base = launch.host_scratch.unwrap_or_else(|| scratch.slots());
         let host_store = crate::blobs::cache_copies(&store_base);

@@ -1,7 +1,9 @@
 //! Every program in `programs/`, with and without its hand-offs, against an answer worked out here.
 
 use crate::support::data::{assert_one_build, numbered_lines};
+use crate::support::processes::Signal;
 use crate::support::*;
+use std::collections::BTreeSet;
 
 /// Not a multiple of any buffer's size.
 const SIZE: usize = 24 * MIB + 12_345;
@@ -95,13 +97,19 @@ fn unrepeatable() {
     }
 }
 
-fn check_tree(text: &str, sizes: [usize; 4], options: &str) -> Events {
+fn check_tree(sizes: [usize; 4], options: &str) -> Events {
+    check_tree_of(&program("tree"), sizes, options, |_, _| ())
+}
+
+fn check_tree_of(text: &str, sizes: [usize; 4], options: &str, meanwhile: fn(&Folder, &mut Run<'_>)) -> Events {
     let folder = Folder::new();
     let names = [0, 1, 2, 3].map(|number| format!("{number}.bin"));
     for (name, size) in names.iter().zip(sizes) {
         folder.input(&format!("in/{name}"), size);
     }
-    let ended = folder.run(text, &format!("source=in out=out {options}"));
+    let mut run = folder.start(text, &format!("source=in out=out {options}"));
+    meanwhile(&folder, &mut run);
+    let ended = run.succeeds();
     assert_eq!(folder.files("out"), names);
     for name in names {
         assert_same(&folder.read(&format!("out/{name}")), &xor(folder.read(&format!("in/{name}")), 15));
@@ -115,24 +123,45 @@ const UNEVEN_SIZES: [usize; 4] = [70 * MIB + 1, 0, 1, 8 * MIB];
 
 #[test]
 fn tree() {
-    assert_eq!(check_tree(&program("tree"), UNEVEN_SIZES, "--single").distinct_engines(), 0);
-    assert_eq!(depths(&check_tree(&program("tree"), UNEVEN_SIZES, "")).last(), Some(&4));
+    assert_eq!(check_tree(UNEVEN_SIZES, "--single").distinct_engines(), 0);
+    assert_eq!(depths(&check_tree(UNEVEN_SIZES, "")).last(), Some(&4));
 }
 
 #[test]
 fn tree_with_slow_starts_and_refusals() {
-    check_tree(&program("tree"), UNEVEN_SIZES, "--delay 0.1..1.5 --refuse 0.3 --seed 1");
+    check_tree(UNEVEN_SIZES, "--delay 0.1..1.5 --refuse 0.3 --seed 1");
+}
+
+/// On a slow machine, the pools of `tree.flow` let idle engines go, and get others later.
+fn tree_that_keeps_its_engines() -> String {
+    program("tree").replace("pool(", "pool(idle: 1h, ")
+}
+
+fn pids_at(events: &Events, depth: u32) -> BTreeSet<u32> {
+    events.started().iter().filter(|engine| engine.depth == depth).map(|engine| engine.pid).collect()
 }
 
 #[test]
 #[ignore = "needs 8 GB of disk"]
-fn tree_uses_80_engines() {
-    // A pool grows only when an item waits. With just six pieces, the first may be done before the sixth is cut.
-    // On a slow machine, pools would let idle engines go, and get others later.
-    let text = program("tree").replace("pool(", "pool(idle: 1h, ");
-    let started = check_tree(&text, [15 * 64 * MIB; 4], "").started();
-    let at = |depth| started.iter().filter(move |engine| engine.depth == depth).map(|engine| engine.pid);
-    assert_eq!([1, 2, 3, 4].map(|depth| std::collections::BTreeSet::from_iter(at(depth)).len()), [4, 4, 24, 48]);
+fn tree_uses_80_engines_at_most() {
+    let events = check_tree_of(&tree_that_keeps_its_engines(), [15 * 64 * MIB; 4], "", |_, _| ());
+    let counts = [1, 2, 3, 4].map(|depth| pids_at(&events, depth).len());
+    assert!(matches!(counts, [4, 4, 4..=24, 4..=48]), "{counts:?}");
+}
+
+#[test]
+#[ignore = "needs 4 GB of disk"]
+fn tree_uses_80_engines_if_its_leaves_are_slow() {
+    // A pool grows only when an item waits, so the leaves stand still until all are there.
+    let events = check_tree_of(&tree_that_keeps_its_engines(), [8 * 64 * MIB; 4], "--lease 30m", |folder, run| {
+        let leaves = run.wait_for("48 leaves had started", |events| {
+            let leaves = pids_at(events, 4);
+            leaves.iter().for_each(|&pid| folder.signal(pid, Signal::STOP));
+            (leaves.len() >= 48).then_some(leaves)
+        });
+        leaves.into_iter().for_each(|pid| folder.signal(pid, Signal::CONT));
+    });
+    assert_eq!([1, 2, 3, 4].map(|depth| pids_at(&events, depth).len()), [4, 4, 24, 48]);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn a_storm_fed_by_one_big_stream_is_held_back() {
             random_bytes(300MiB) | chunks(1MiB) | each(piece => piece.data | xor(1) on engine(), width: 300)
                 | write(out)
         }"#;
-    let folder = check_storm(text, 300, "--delay 8..8 --capacity 150 --no-ask-ahead", 64);
+    let folder = check_storm(text, 300, "--delay 24..24 --capacity 150 --no-ask-ahead", 64);
     assert_same(&folder.read("out"), &xor(noise(300 * MIB, 0), 1));
 }
 

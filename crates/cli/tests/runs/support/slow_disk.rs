@@ -98,9 +98,10 @@ fn filter_calls() -> OwnedFd {
     let tests = WRITES.into_iter().chain(SYNCS).flat_map(|number| [skip_unless(number), ask]);
     let mut steps = Vec::from_iter([load_number].into_iter().chain(tests).chain([allow]));
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER);
+    // As with a real disk, no signal but SIGKILL ends the wait.
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
     // SAFETY: the program and its steps outlive the call.
-    let listener = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &program) };
+    let listener = unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) };
     assert!(listener >= 0, "this test needs root: {}", std::io::Error::last_os_error());
     // SAFETY: the descriptor is new.
     unsafe { OwnedFd::from_raw_fd(listener as i32) }
