@@ -9,8 +9,8 @@ an upload can't leak into it. Reports are added under `commands.reports/`, their
 name at a time with `PathHandle`, so a link that appears after the choice leads nowhere. From a backup in a bucket, only the extents
 that a range touches are fetched.
 
-The cost is that each request for an output makes the whole choice again, in time that grows with the run's files. That wasn't
-measured. The page asks for a live run's list every five seconds at most.
+A request for an output makes the whole choice, in time that grows with the run's files. So the service remembers the names of
+one ended run, up to 100,000. A live run, or one in a bucket, still pays each time. That wasn't measured. The page asks for a live run's list every five seconds at most.
 
 ## Showing HTML
 
@@ -21,6 +21,11 @@ measured. The page asks for a live run's list every five seconds at most.
 | Short-lived addresses for one run's files | It is the way to draw a report with its pictures, but a new kind of credential. Not built. |
 | Text, or pixels on a canvas | Chosen. The page's policy is unchanged. Save gives a blob with no type that runs. |
 
+## Artifacts
+
+They are collected, sent, masked and cached by the code for reports, and only aren't parsed. A folder of their own gives the list
+its `kind`. The option is left out of a command's digest while it is empty, so no stored key or checkpoint changes.
+
 ## Not built
 
-`artifacts:`. The outputs of a run that ended before its service had replicas, which are kept only as an archive, get status 409.
+Artifacts in the bucket, or in a download's archive. The outputs of a run that ended before its service had replicas, which are kept only as an archive, get status 409.

@@ -8,7 +8,7 @@ command, and each earlier fix had added a guess. A run's engine time was worked 
 
 ## The rule
 
-- There is no critical path until the core records what each command last waited for. The tests of it went with it.
+- There is no critical path until the core records what each command last waited for. The tests of it went with it. It [now does](critical-path.md).
 - `Totals` (`engine/src/root/events/totals.rs`) is the one function over the events of all roots. A new root starts from
   it, `status` prints it, and the page and `/metrics` take it from those.
 - A form sends what it shows. A field that is left to its default is empty, since a default may follow other parameters.

@@ -208,7 +208,7 @@ impl Handler {
             Told::Log(text) => CommandEvent::Log(text),
             Told::NextStep => CommandEvent::NextStep(0),
             Told::Report(piece) => CommandEvent::Attached(piece.into()),
-            Told::Tests(tests) => CommandEvent::Found(Findings { failed_step: None, tests: Some(tests) }.into()),
+            Told::Tests(tests) => CommandEvent::Found(Findings { tests: Some(tests), ..Findings::default() }.into()),
         });
         if is_saved { self.order(|order| matches!(order, CommandOrder::LogSaved)).map(drop) } else { Ok(()) }
     }

@@ -36,6 +36,7 @@ pub struct Watched {
     trouble: Option<io::Error>,
 }
 
+/// With its artifacts.
 struct Reports {
     /// With where each starts in `content`.
     files: Vec<(AttachedFile, u64)>,
@@ -82,7 +83,9 @@ impl Watch {
     }
 
     pub fn attach(&mut self, attempt: AttemptId, piece: &Attachment) {
-        if let (Some(watched), AttachedFile::Report(_)) = (self.running.get_mut(&attempt), &piece.file) {
+        if let (Some(watched), AttachedFile::Report(_) | AttachedFile::Artifact(_)) =
+            (self.running.get_mut(&attempt), &piece.file)
+        {
             let add = || watched.reports.add(piece, &self.secrets, &self.scratch).err();
             watched.trouble = watched.trouble.take().or_else(add);
         }
@@ -135,9 +138,8 @@ impl Watched {
         let Reports { files, content, .. } = self.reports;
         let ends = files.iter().skip(1).map(|(_, start)| *start).chain([content.len]);
         for ((file, start), end) in files.iter().zip(ends) {
-            content.read(*start..end, |offset, data| {
-                tell(Told::Report(Attachment { file: file.clone(), offset, data }))
-            })?;
+            let mut tell = |offset, data| tell(Told::Report(Attachment { file: file.clone(), offset, data }));
+            if *start == end { tell(0, Default::default()) } else { content.read(*start..end, tell) }?;
         }
         self.tests.map_or(Ok(()), |tests| tell(Told::Tests(tests)))
     }

@@ -65,6 +65,7 @@ pub struct Resources {
     pub spare_failures: std::sync::atomic::AtomicUsize,
     /// Of the secrets that the last attempt hid. A run's attempts all hide the same.
     last_forms: Mutex<(Vec<bytes::Bytes>, Arc<crate::SecretForms>)>,
+    pub long_starts: crate::attempt::Allowance,
     pub gatherings: Semaphore,
     disk_jobs: Semaphore,
     removals: Semaphore,
@@ -102,6 +103,7 @@ impl Resources {
             unremoved,
             attaching: Semaphore::new(1),
             spare_failures: 0.into(),
+            long_starts: Default::default(),
             gatherings: Semaphore::new(GATHERINGS_MAX),
             disk_jobs,
             removals,

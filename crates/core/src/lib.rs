@@ -14,11 +14,13 @@
 //! | `budget` | What takes how much memory, and who may have more | What that memory is for |
 //! | `plan` | Graphs, annotated with what could differ between attempts | Anything that runs |
 //! | `recorder` | Beside the engine, and for longer: the tapes of attempts that may lie dormant | Graphs, or other engines |
+//! | `critical_path` | Nothing of a live run: it explains one from its events | Anything but events |
 //! | `wire` | The formats of messages and of the journal | |
 
 mod budget;
 mod checkpoints;
 mod coordinator;
+mod critical_path;
 mod deadlines;
 mod engine;
 mod execution;
@@ -35,6 +37,7 @@ mod validation;
 mod wire;
 
 pub use checkpoints::{Digests, checksum};
+pub use critical_path::{CriticalPath, Spent, Stretch, Timeline};
 pub use engine::{Engine, Run, Secrets, Setup, Succession};
 pub use io::*;
 pub use masking::{MakeMask, Mask};

@@ -19,6 +19,9 @@ pub const LOG: &str = "commands.log";
 /// Stands for the start of the log and of the events, if a service has left those in the store.
 pub const ATTEMPTS: &str = "commands.attempts";
 pub const REPORTS: &str = "commands.reports";
+pub const ARTIFACTS: &str = "commands.artifacts";
+/// The folders of the files that commands were asked to send, and what each calls one of them.
+pub const ATTACHED: [(&str, &str); 2] = [(REPORTS, "report"), (ARTIFACTS, "artifact")];
 /// What the latest failed commands have left, for `offshoot shell`.
 pub const FAILED: &str = "commands.failed";
 pub(crate) const OUTCOME: &str = "outcome.json";

@@ -1,4 +1,4 @@
-//! A run's files, one by one: the plain files of its [download](crate::outputs), and its commands' reports.
+//! A run's files, one by one: the plain files of its [download](crate::outputs), and its commands' reports and artifacts.
 
 use crate::archive::Packing;
 use crate::folder::RunFolder;
@@ -7,15 +7,18 @@ use crate::outputs::Outputs;
 use crate::{Error, Result};
 use bytes::Bytes;
 use offshoot_os::PathHandle;
-use offshoot_run::folder::REPORTS;
+use offshoot_run::folder::ATTACHED;
 use offshoot_storage::{BackedUpBodies, BackedUpOutputs, Content};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::path::{Component, Path};
+use std::path::{Component, Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 const CHUNK_BYTES: u64 = 256 << 10;
+/// Bounds the memory of a [`LastChoice`].
+const CHOSEN_NAMES_MAX: usize = 100_000;
 
 pub type Chunks = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
@@ -24,6 +27,34 @@ pub struct RunFiles {
     pub run: Run,
     pub has_run: bool,
     pub folder: RunFolder,
+    pub last_choice: Arc<LastChoice>,
+}
+
+/// The names of the outputs on disk of the ended run that was last asked for one. Choosing them walks all of them.
+#[derive(Default)]
+pub struct LastChoice(Mutex<Option<Choice>>);
+
+struct Choice {
+    run: String,
+    /// A run that is resumed ends at another time.
+    finished_at: f64,
+    names: HashSet<PathBuf>,
+}
+
+impl LastChoice {
+    fn has(&self, run: &Run, name: &Path) -> bool {
+        let choice = self.0.lock().expect("nothing panics with it");
+        choice
+            .as_ref()
+            .is_some_and(|it| it.run == run.id && Some(it.finished_at) == run.finished_at && it.names.contains(name))
+    }
+
+    fn keep(&self, run: &Run, outputs: Packing) {
+        if let Some(finished_at) = run.finished_at.filter(|_| outputs.files.len() <= CHOSEN_NAMES_MAX) {
+            let choice = Choice { run: run.id.clone(), finished_at, names: outputs.files.into_keys().collect() };
+            *self.0.lock().expect("nothing panics with it") = Some(choice);
+        }
+    }
 }
 
 pub struct OpenFile {
@@ -39,16 +70,20 @@ enum Place {
 impl RunFiles {
     pub fn list(&self) -> Result<FileList> {
         let (outputs, elsewhere) = self.outputs()?;
-        let (mut reports, source) = (Packing::default(), self.folder.local_state.join(REPORTS));
-        if source.is_dir() {
-            reports.add(&source, REPORTS.into(), &|_| true).map_err(Error::cannot("list the run's reports"))?;
+        let mut packings = vec![("output", outputs)];
+        for (name, kind) in ATTACHED {
+            let (mut attached, source) = (Packing::default(), self.folder.local_state.join(name));
+            if source.is_dir() {
+                attached.add(&source, name.into(), &|_| true).map_err(Error::cannot("list the run's files"))?;
+            }
+            packings.push((kind, attached));
         }
         let mut list = FileList { files: Vec::new(), elsewhere, only_in_archive: 0 };
-        for (kind, packing) in [("output", outputs), ("report", reports)] {
+        for (kind, packing) in packings {
             for (name, bytes) in lengths(&packing).map_err(Error::cannot("list the run's files"))? {
-                let is_hidden_by_reports = kind == "output" && name.starts_with(REPORTS);
+                let is_hidden = kind == "output" && is_attached(name);
                 match (name.to_str(), bytes) {
-                    (Some(path), Some(bytes)) if !is_hidden_by_reports => {
+                    (Some(path), Some(bytes)) if !is_hidden => {
                         list.files.push(ListedFile { path: path.replace(std::path::MAIN_SEPARATOR, "/"), kind, bytes });
                     }
                     _ => list.only_in_archive += usize::from(kind == "output"),
@@ -60,12 +95,17 @@ impl RunFiles {
 
     /// `None` unless the list has it.
     pub fn open(&self, name: &Path) -> Result<Option<OpenFile>> {
-        let opened = if name.starts_with(REPORTS) {
+        let opened = if is_attached(name) {
             open_through_no_link(&self.folder.local_state, name)
+        } else if self.last_choice.has(&self.run, name) {
+            open_through_no_link(&self.folder.work(), name)
         } else {
             match self.outputs()?.0 {
                 Packing { backed_up: Some(outputs), .. } => Ok(open_in_backup(outputs, name)),
-                outputs if outputs.files.contains_key(name) => open_through_no_link(&self.folder.work(), name),
+                outputs if outputs.files.contains_key(name) => {
+                    self.last_choice.keep(&self.run, outputs);
+                    open_through_no_link(&self.folder.work(), name)
+                }
                 _ => Ok(None),
             }
         };
@@ -86,6 +126,10 @@ impl RunFiles {
             )),
         }
     }
+}
+
+fn is_attached(name: &Path) -> bool {
+    ATTACHED.iter().any(|(folder, _)| name.starts_with(folder))
 }
 
 /// Of all but the folders. A link has none.

@@ -381,9 +381,10 @@ pub struct FileList {
 
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ListedFile {
-    /// An output's is that in the run's own folder. A report's is `commands.reports/COMMAND/ATTEMPT/NAME`.
+    /// An output's is that in the run's own folder. A report's is `commands.reports/COMMAND/ATTEMPT/NAME`, and an
+    /// artifact's is the same in `commands.artifacts`.
     pub path: String,
-    /// `output` or `report`.
+    /// `output`, `report` or `artifact`.
     pub kind: &'static str,
     pub bytes: u64,
 }

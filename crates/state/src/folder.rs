@@ -31,7 +31,7 @@ pub const LOCK: &str = "lock";
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 22] = [
+pub const STATE_NAMES: [&str; 23] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
@@ -47,6 +47,7 @@ pub const STATE_NAMES: [&str; 22] = [
     "commands.log.kept",
     "commands.log.new",
     "commands.reports",
+    "commands.artifacts",
     "commands.failed",
     "control.json",
     "control.new",

@@ -47,11 +47,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let outcome =
         outcome.map_err(|error| args.served.reject(&state, Some(&id), reject(events.as_deref(), false, error)))?;
     if is_temporary && outcome.status == Status::Succeeded {
-        folder::remove_run_but(&state, &[folder::REPORTS]);
+        folder::remove_run_but(&state, &folder::ATTACHED.map(|(name, _)| name));
         _ = fs::remove_dir(&state);
-        let reports = state.join(folder::REPORTS);
-        if reports.exists() && !is_quiet {
-            say!("its reports are in {}", reports.display());
+        for (name, kind) in folder::ATTACHED.into_iter().filter(|(name, _)| state.join(name).exists() && !is_quiet) {
+            say!("its {kind}s are in {}", state.join(name).display());
         }
     }
     conclude(outcome, &state, &args.served)

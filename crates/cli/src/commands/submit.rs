@@ -24,12 +24,13 @@ Examples:
   offshoot submit build.flow source=src out=dist --wait
   offshoot submit build.flow source=src out=dist key=env:SIGNING_KEY --upload src --download .
   offshoot submit nightly.flow --service https://runs.example:7410 --token-file token --key nightly-2027-01-05
-  offshoot submit --resume 3f9c2a7be01d4c55 --wait";
+  offshoot submit --resume 3f9c2a7be01d4c55 --wait
+  offshoot submit --run 3f9c2a7be01d4c55 --download dist";
 
 /// The requests that concern a run which exists.
-const ON_A_RUN: [&str; 3] = ["resume", "cancel", "answer"];
+const ON_A_RUN: [&str; 4] = ["resume", "cancel", "answer", "run"];
 
-/// Give a program to `offshoot serve`, or resume, cancel or approve a run there
+/// Give a program to `offshoot serve`, or resume, cancel, approve or download a run there
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, group = clap::ArgGroup::new("what").required(true))]
 pub struct Args {
@@ -43,11 +44,14 @@ pub struct Args {
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
     resume: Option<String>,
     /// With --resume ID: let this `once` or `live` command run another time. It may be repeated
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["program", "cancel", "answer"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["program", "cancel", "answer", "run"])]
     again: Vec<String>,
     /// Cancel the run with this id
     #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
     cancel: Option<String>,
+    /// Follow the run with this id, which may have ended. With --download, fetch its outputs
+    #[arg(long, value_name = "ID", group = "what", conflicts_with_all = RunOptions::ids())]
+    run: Option<String>,
     /// Follow the run until it ends. Ctrl-C leaves it running
     #[arg(short, long, visible_alias = "follow")]
     wait: bool,
@@ -65,7 +69,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     directory: Option<String>,
     /// Send this file or folder, and start the run in a folder of its own that holds it. It can be given many times
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["directory", "resume", "cancel", "answer"])]
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["directory", "resume", "cancel", "answer", "run"])]
     upload: Vec<PathBuf>,
     /// Wait, and then fetch the finished outputs from the run's own folder into this one
     #[arg(long, value_name = "DIR", conflicts_with = "directory")]
@@ -137,9 +141,10 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
                 args.answering.send(&client, id).await?;
                 client.run(id).await
             }
+            _ if let Some(id) = &args.run => client.run(id).await,
             (.., id) => client.cancel(&id.unwrap_or_default()).await,
         }?;
-        if args.wait || args.download.is_some() {
+        if args.wait || args.run.is_some() || args.download.is_some() {
             wait(&client, &id, printed, is_submitted, args.download.as_deref()).await
         } else {
             crate::print(id + "\n")

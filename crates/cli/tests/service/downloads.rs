@@ -22,6 +22,23 @@ fn a_download_leaves_the_upload_out_of_a_folder_that_the_run_also_wrote_in() {
 }
 
 #[test]
+fn a_finished_run_is_downloaded_by_its_id_and_does_not_run_again() {
+    let service = with_program(
+        r#"treatment main() { sh("echo $$") | write("out/pid")
+        "said" | bytes() | stdout() }"#,
+    );
+    let id = service.command(&["submit", "p.flow", "--upload", "p.flow"], 0).0.trim().to_owned();
+    let ended = service.expect(&id, "succeeded");
+    for folder in ["one", "two"] {
+        assert_eq!(service.command(&["submit", "--run", &id, "--download", folder], 0).0, "said");
+        assert_eq!(service.read(&format!("{folder}/out/pid")), service.text(&format!("/v1/runs/{id}/files/out/pid")));
+    }
+    assert_eq!(service.get(&format!("/v1/runs/{id}"))["finished_at"], ended["finished_at"]);
+    assert_contains(service.command(&["submit", "--run", "0123456789abcdef", "--download", "one"], 2).1, "no such run");
+    assert_contains(service.command(&["submit", "--run", &id, "--upload", "p.flow"], 2).1, "cannot be used with");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_download_has_outputs_with_odd_names() {
     let service = with_program(

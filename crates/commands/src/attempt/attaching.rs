@@ -23,6 +23,11 @@ impl Courier {
         BufWriter::with_capacity(PIECE_BYTES_MAX, Pieces { courier: self, file, offset: 0 })
     }
 
+    /// Nothing is written to such a file, so [`Self::begin`] would send no word of it.
+    pub fn send_empty(&self, file: AttachedFile) -> io::Result<()> {
+        Pieces { courier: self, file, offset: 0 }.write(&[]).map(drop)
+    }
+
     pub fn is_wanted(&self) -> bool {
         !self.0.is_closed()
     }
@@ -47,7 +52,7 @@ impl Attempt {
         if self.is_unwanted.initialized() || *result == Err(CommandOutcome::Lost) {
             return;
         }
-        if !self.spec.reports.is_empty() || self.failed_step.get().is_some() && !self.spec.later_steps.is_empty() {
+        if !self.spec.attached().is_empty() || self.failed_step.get().is_some() && !self.spec.later_steps.is_empty() {
             self.tell_findings(Box::pin(self.send_reports(folder.work(), true)).await);
         }
         let has_failed =
@@ -59,7 +64,8 @@ impl Attempt {
     }
 
     pub(super) fn tell_findings(&self, tests: Option<Tests>) {
-        self.emit(CommandEvent::Found(Findings { failed_step: self.failed_step.get().copied(), tests }.into()));
+        let findings = Findings { failed_step: self.failed_step.get().copied(), tests, ..Findings::default() };
+        self.emit(CommandEvent::Found(findings.into()));
     }
 
     /// Gives `None` if the attempt is stopped meanwhile.

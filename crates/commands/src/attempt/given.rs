@@ -55,7 +55,7 @@ impl Attempt {
     pub(super) async fn note_given(&self, folder: &Folder) -> Step<()> {
         let spec = &self.spec;
         let has_inputs = spec.files || spec.shared || spec.item_files || spec.mounted.is_some();
-        if !has_inputs || !spec.read[CommandOutput::Files as usize] && spec.reports.is_empty() {
+        if !has_inputs || !spec.read[CommandOutput::Files as usize] && spec.attached().is_empty() {
             return Ok(());
         }
         let plain = |path: PathBuf| path.components().filter(|part| *part != Component::CurDir).collect();

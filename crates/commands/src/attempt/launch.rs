@@ -342,7 +342,7 @@ fn describe(attempt: &Attempt, step: usize, argv: &[Bytes], folder: &Folder, sit
     };
     let has_read_pipe = spec.pipes_read.contains(&true);
     let gives_files = has_read_pipe
-        || kept.iter().chain([&emitted, &spec.reports]).any(|it| !it.is_empty())
+        || kept.iter().chain([&emitted, &spec.reports, &spec.artifacts]).any(|it| !it.is_empty())
         || !spec.cache_folders.is_empty();
     let awaited = match step {
         SERVICE => Awaited::All,

@@ -55,6 +55,7 @@ pub use shared::SharedTree;
 pub use shell::unpack_folders;
 pub use snapshot::Snapshots;
 pub use spare_folders::SpareFolders;
+pub use tail::Allowance;
 pub use worker::IdleWorkers;
 
 use crate::guard::{Guard, OpenAccount};
@@ -350,7 +351,7 @@ impl Attempt {
         let Inbox { mut feeds, reads: [stdout_reads, stderr_reads, mut file_reads], pipe_reads, .. } = inbox;
         let emitted = emit::Patterns::new(&self.spec.emit).map_err(CommandOutcome::Failed)?;
         let keep = keep::Keep::new(&self.spec, emitted.glob.clone())?;
-        reports::glob(&self.spec).map_err(CommandOutcome::Failed)?;
+        reports::globs(&self.spec).map_err(CommandOutcome::Failed)?;
         let argvs = launch::prepare(&self.spec).map_err(CommandOutcome::Failed)?;
         let mut files = None;
         if self.spec.files {

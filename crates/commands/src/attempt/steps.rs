@@ -97,7 +97,7 @@ impl Attempt {
                 if matches!(failure, Some((failed, _)) if failed + 1 == step) {
                     self.tell_findings(None);
                     // The run may end for another reason while the later steps run.
-                    if !self.spec.reports.is_empty() {
+                    if !self.spec.attached().is_empty() {
                         self.tell_findings(Box::pin(self.send_reports(folder.work(), false)).await);
                     }
                 }

@@ -8,10 +8,35 @@ use crate::mask::Mask;
 use crate::resources::Resources;
 use bytes::{Buf, Bytes};
 use std::collections::VecDeque;
+use std::time::Instant;
 
 /// Every running command may hold this much on the scratch disk, and this much in memory.
 const START_BYTES_MAX: usize = 256 << 10;
+/// It may hold this much on the disk while its engine's [`Allowance`] lasts.
+const LONG_START_BYTES_MAX: usize = 4 << 20;
 const END_BYTES_MAX: usize = 16 << 10;
+
+/// What an engine writes of long starts. It is enough for tests' logs, and keeps commands that print data from paying.
+#[derive(Default)]
+pub struct Allowance {
+    /// How much of it was spent, and as of when.
+    spent: std::sync::Mutex<Option<(usize, Instant)>>,
+}
+
+impl Allowance {
+    const BYTES_MAX: usize = 16 << 20;
+    const BYTES_A_MICROSECOND: usize = 4;
+
+    /// Gives how much of it there is.
+    fn take(&self, wanted: usize) -> usize {
+        let (mut spent, now) = (self.spent.lock().expect("nothing panics with it"), Instant::now());
+        let regained = |since: Instant| ((now - since).as_micros() as usize).saturating_mul(Self::BYTES_A_MICROSECOND);
+        let before = spent.map_or(0, |(bytes, since)| bytes.saturating_sub(regained(since)));
+        let taken = wanted.min(Self::BYTES_MAX - before);
+        *spent = Some((before + taken, now));
+        taken
+    }
+}
 
 #[derive(Default)]
 pub struct Tail {
@@ -46,8 +71,13 @@ impl Tail {
         let newer = data.slice(..excess - older.len());
         self.end.extend(&data[newer.len()..]);
         for piece in [older, newer] {
-            let room = if self.has_gap { 0 } else { START_BYTES_MAX - self.start.len() };
-            let kept = piece.slice(..piece.len().min(room));
+            let fitting = |bytes_max: usize| piece.len().min(bytes_max.saturating_sub(self.start.len()));
+            let room = match (fitting(START_BYTES_MAX), fitting(LONG_START_BYTES_MAX)) {
+                _ if self.has_gap => 0,
+                (sure, most) if sure == most => sure,
+                (sure, most) => sure + resources.long_starts.take(most - sure),
+            };
+            let kept = piece.slice(..room);
             if kept.contains(&0) || self.start.append(resources, kept.clone()).await.is_err() {
                 (self.start, self.has_gap) = (Spill::default(), true);
             }

@@ -97,12 +97,13 @@ fn the_end_of_a_stdout_that_is_read_is_logged_if_the_command_fails_and_it_is_tex
     let numbers = |range: std::ops::RangeInclusive<u32>| String::from_iter(range.map(|n| format!("{n}\n")));
     assert!(log("echo hunter2; seq 40000; exit 1") == format!("Its stdout:\n***\n{}", numbers(1..=40_000)));
     assert!(log("printf %100000s; exit 1") == format!("Its stdout:\n{}", " ".repeat(100_000)));
-    let long = log("seq 300000; echo hunter2; exit 1");
+    assert!(log("seq 500000; exit 1") == format!("Its stdout:\n{}", numbers(1..=500_000)));
+    let long = log("seq 900000; echo hunter2; exit 1");
     let (start, rest) = long.strip_prefix("Its stdout:\n").unwrap().split_once("\n[offshoot: the middle").unwrap();
-    assert!(start == numbers(1..=300_000)[..256 << 10].rsplit_once('\n').unwrap().0);
+    assert!(start == numbers(1..=900_000)[..4 << 20].rsplit_once('\n').unwrap().0);
     let end = rest.split_once('\n').unwrap().1;
     let first: u32 = end.lines().next().unwrap().parse().unwrap();
-    assert!(first < 299_000 && end == numbers(first..=300_000) + "***\n");
+    assert!(first < 899_000 && end == numbers(first..=900_000) + "***\n");
     assert!(log("printf '\\0'; seq 100000; exit 1").starts_with("The end of its stdout:\n9"));
     assert_eq!([log("seq 3"), log("printf 'a\\0'; exit 1")], ["", ""]);
 }

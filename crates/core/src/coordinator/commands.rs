@@ -55,13 +55,14 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, origin, once, restarts, thawed, name, subject }) = begun else { return };
+        let Some(Begun { id, origin, waited, once, restarts, thawed, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
             attempt,
             engine,
             origin: *origin,
+            waited: waited.into(),
             once: once && !restarts,
             thawed,
         }));

@@ -435,6 +435,7 @@ impl Execution {
 
     fn finish_builtin(&mut self, id: NodeId) {
         self.note_digested(id);
+        super::delays::tell_if_approval(self, id);
         let is_sink = self.nodes[id].is_sink();
         let treatment = self.builtin(id).treatment.as_ref().expect("it isn't in a job");
         match treatment.failing() {

@@ -12,7 +12,7 @@ use super::evaluator::Evaluator;
 use super::outgrowing;
 use super::recovery::Going;
 use super::remembering::{InputDigests, Memento};
-use super::{NodeId, State};
+use super::{NodeId, State, delays};
 use crate::checkpoints::{Cut, End, Path, Pos, Stamp};
 use crate::execution::Execution;
 use crate::placement::Remnant;
@@ -78,6 +78,7 @@ pub(crate) struct CommandRun {
     stage: Stage,
     feeds: Vec<Feed>,
     usage: offshoot_graph::Usage,
+    hunger: delays::Hunger,
     /// The inputs of which one must have begun before it is claimed, unless it is `live`.
     piped: Vec<usize>,
     /// If the root has put its claim off until those have ended: when it looks next.
@@ -243,6 +244,7 @@ impl Execution {
             reading: [false; 3],
             output_pipes,
             usage: Default::default(),
+            hunger: Default::default(),
             stoppable: command.is_stoppable && spec.check.is_none() && !status_read && spec.has_reader(),
             retries,
             paused_until,
@@ -420,12 +422,15 @@ impl Execution {
         self.command(id).stage = Stage::Started;
         (self.nodes[id].worked, self.command(id).working_since) = (Time::ZERO, Some(self.now));
         self.command(id).is_announced = true;
+        let now = self.now;
+        self.command(id).hunger.note_start(now);
         let subject = self.command(id).memento.as_ref().and_then(|memento| memento.subject.clone());
         let once = self.nodes[id].step().contents.has(Contents::ONCE);
         let thawed = self.command(id).thawing.has_thawed();
         let begun = Begun {
             id: self.command(id).id,
             origin: self.origin(id).into(),
+            waited: delays::waited(self, id).into(),
             once,
             restarts: self.nodes[id].step().restarts(),
             thawed,
@@ -467,8 +472,8 @@ impl Execution {
             let memento =
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
             let (provenance, usage) = (run.provenance, Box::new(run.usage));
-            let findings =
-                Findings { failed_step: run.failed_step().cloned(), tests: run.findings.tests.clone() }.into();
+            let (tests, input_micros) = (run.findings.tests.clone(), run.hunger.input_micros());
+            let findings = Findings { failed_step: run.failed_step().cloned(), tests, input_micros }.into();
             let memento = memento.filter(|_| !predates_blocks);
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
             self.outbox.tell_root(ToRoot::CommandFinished {
@@ -841,7 +846,9 @@ impl Execution {
         }
         while matches!(&self.nodes[id].state, State::Command(run) if run.feeds[input] == Feed::Ready) {
             let from = self.streams.pos(reader);
-            let (feed, order) = match self.streams.peek(reader, 4 * self.limits.chunk_bytes_max) {
+            let (next, now) = (self.streams.peek(reader, 4 * self.limits.chunk_bytes_max), self.now);
+            self.command(id).hunger.note_look(input, matches!(next, Next::Wait), now);
+            let (feed, order) = match next {
                 Next::Wait => return,
                 Next::Barrier => continue,
                 Next::End => (Feed::Over, CommandOrder::EndInput { input }),

@@ -4,7 +4,8 @@ use super::{Execution, NodeId, Parent, Producer};
 use crate::plan::{Contents, Step, bodies};
 use crate::streams::ReaderId;
 use crate::{Awaited, Dependency, Origin};
-use offshoot_graph::{CommandOption, Op, OptionKind};
+use offshoot_graph::{CommandOption, Op, OptionKind, Place};
+use offshoot_treatment::Hidden;
 use std::collections::BTreeSet;
 
 /// Bounds the time that a search takes, and the size of its event. One that goes past it gives no answer.
@@ -18,6 +19,50 @@ struct Search {
 
 fn has_events(step: &Step) -> bool {
     step.contents.has(Contents::COMMAND) || step.contents.has(Contents::HAND_OFF)
+}
+
+pub(super) fn is_approval(step: &Step) -> bool {
+    Hidden::of(&step.node.op) == Some(Hidden::Approval)
+}
+
+/// Also one that is sent to the root.
+fn asks_for_approval(execution: &Execution, step: &Step) -> bool {
+    match step.node.op {
+        Op::Scope { place: Place::Root, body, .. } => execution.plans[&body].steps.first().is_some_and(is_approval),
+        _ => is_approval(step),
+    }
+}
+
+impl Search {
+    fn add_blocks(&mut self, execution: &Execution, id: NodeId) {
+        let node = &execution.nodes[id];
+        self.to_visit.extend(node.readers[..node.step().node.blocks.len()].iter().map(|&it| (it, Awaited::Value)));
+    }
+
+    /// Its value, and the earlier items that it names.
+    fn add_item(&mut self, execution: &Execution, each: NodeId, number: u64) {
+        self.to_visit.push((execution.nodes[each].inputs()[0], Awaited::Value));
+        for (earlier, label) in execution.items_named_by(each, number).take(VISITS_MAX + 1) {
+            let mut item = execution.dependency(each, Awaited::Value);
+            item.name += &format!("[{label}]");
+            item.items.push(earlier);
+            self.found.insert(item);
+        }
+    }
+}
+
+/// There are none if they are too many to list.
+pub(super) fn behind_blocks(execution: &Execution, id: NodeId) -> Vec<Dependency> {
+    let mut search = Search::default();
+    search.add_blocks(execution, id);
+    execution.search_upstream(search).unwrap_or_default()
+}
+
+/// The same.
+pub(super) fn behind_item(execution: &Execution, each: NodeId, number: u64) -> Vec<Dependency> {
+    let mut search = Search::default();
+    search.add_item(execution, each, number);
+    execution.search_upstream(search).unwrap_or_default()
 }
 
 impl Execution {
@@ -48,25 +93,16 @@ impl Execution {
     /// Those behind these inputs, and those without which the node and the graphs around it couldn't begin.
     fn dependencies_with(&self, id: NodeId, inputs: Vec<(ReaderId, Awaited)>) -> Option<Vec<Dependency>> {
         let mut search = Search { to_visit: inputs, ..Search::default() };
-        let blocks = |id: NodeId| {
-            let node = &self.nodes[id];
-            node.readers[..node.step().node.blocks.len()].iter().map(|&reader| (reader, Awaited::Value))
-        };
-        search.to_visit.extend(blocks(id));
+        search.add_blocks(self, id);
         for frame in self.ancestry(self.nodes[id].frame) {
             match &self.frames[frame].parent {
                 Parent::Run(_) => {}
                 Parent::Guest(guest) => search.found.extend(guest.place.waits_for.first()?.clone()?),
-                &Parent::Scope { node, .. } => search.to_visit.extend(blocks(node)),
+                &Parent::Scope { node, .. } => search.add_blocks(self, node),
                 &Parent::Item { node, number, .. } => {
-                    search.to_visit.extend(blocks(node).chain([(self.nodes[node].inputs()[0], Awaited::Value)]));
+                    search.add_blocks(self, node);
+                    search.add_item(self, node, number);
                     search.found.extend((number >= self.width_of(node)).then(|| self.dependency(node, Awaited::Place)));
-                    for (earlier, label) in self.items_named_by(node, number).take(VISITS_MAX + 1) {
-                        let mut item = self.dependency(node, Awaited::Value);
-                        item.name += &format!("[{label}]");
-                        item.items.push(earlier);
-                        search.found.insert(item);
-                    }
                 }
             }
         }
@@ -93,6 +129,9 @@ impl Execution {
                         let is_followed = source != id && matches!(op, Op::Command(it) if it.has(CommandOption::Live));
                         found.insert(self.dependency(source, if is_followed { Awaited::Stream } else { what }));
                     } else {
+                        found.extend(
+                            asks_for_approval(self, node.step()).then(|| self.dependency(id, Awaited::Approval)),
+                        );
                         let blocks = node.step().node.blocks.len();
                         let kinds = std::iter::repeat_n(Awaited::Value, blocks).chain(std::iter::repeat(what));
                         to_visit.extend(node.readers.iter().copied().zip(kinds));
@@ -116,7 +155,7 @@ impl Execution {
         None
     }
 
-    fn dependency(&self, id: NodeId, what: Awaited) -> Dependency {
+    pub(super) fn dependency(&self, id: NodeId, what: Awaited) -> Dependency {
         Dependency { name: self.node_name(id), items: self.item_numbers(id), what }
     }
 }

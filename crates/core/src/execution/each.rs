@@ -61,6 +61,7 @@ pub(crate) struct Each {
     running: u64,
     parking: parking::Parking,
     lead: lead::Lead,
+    places: super::delays::Places,
     /// If its items may start in any order.
     ranking: Option<Box<ranking::Ranking>>,
     namesakes: Option<Box<namesakes::Namesakes>>,
@@ -237,6 +238,7 @@ impl Execution {
             lead: lead::Lead::new(width, node.step().contents),
             ranking: ranking::Ranking::of(self, id, width),
             namesakes: namesakes::Namesakes::of(self, id, head),
+            places: Default::default(),
             in_pool: None,
             front: head,
             filling: None,
@@ -359,7 +361,10 @@ impl Execution {
         let runs_once = self.nodes[id].step().contents.has(Contents::ONCE);
         let (runs, item) = (done.is_none(), self.item(id, number));
         let (ran, body) = (std::mem::replace(&mut item.done, done).is_none(), item.body);
-        let each = self.each(id);
+        let (now, each) = (self.now, self.each(id));
+        if ran && !runs {
+            each.places.note_left(now, number);
+        }
         each.running = each.running + u64::from(runs) - u64::from(ran);
         each.parking.remove(number);
         if each.links.is_some() {

@@ -67,6 +67,7 @@ pub(super) struct Frame {
     /// The outermost frame around it on this engine, which may be itself.
     pub top: FrameId,
     pub depth: u32,
+    pub arrival: super::delays::Arrival,
     /// Of what it has waited for before it started.
     pub provenance: offshoot_graph::Provenance,
     /// For its bookkeeping and its own values.
@@ -115,6 +116,7 @@ impl Execution {
             parent,
             top: top.unwrap_or(id),
             depth,
+            arrival: super::delays::Arrival::new(self.now),
             provenance,
             charge: self.budget.frames.charge(frame_bytes(&plan)),
             variables,

@@ -1,7 +1,7 @@
 //! Runs a scope for another engine.
 
 use super::frame::Guest;
-use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer};
+use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer, delays};
 use crate::checkpoints::{Checkpoint, End, Update};
 use crate::placement::Remnant;
 use crate::streams::StreamId;
@@ -106,6 +106,9 @@ impl Execution {
             self.streams.open_sender(sender);
         }
         self.follow_role(id);
+        if start.pooled && start.lane.is_none() {
+            delays::note_slot_taken(self, id);
+        }
         start.lane.into_iter().for_each(|lane| self.enter_lane(id, lane));
     }
 
@@ -162,6 +165,9 @@ impl Execution {
     }
 
     pub(super) fn drop_guest(&mut self, id: FrameId) {
+        if self.guest(id).pooled && self.guest(id).turn.is_none() {
+            delays::note_slot_left(self, id);
+        }
         self.leave_lane(id);
         let frame = &self.frames[id];
         let wires = (0..frame.plan.inputs).chain(frame.plan.outputs.iter().copied());

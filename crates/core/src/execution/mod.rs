@@ -15,6 +15,7 @@ mod commands;
 mod contests;
 mod copies;
 mod deferral;
+mod delays;
 mod demand;
 mod dependencies;
 mod dry;
@@ -177,6 +178,7 @@ pub(crate) struct Execution {
     guests: SecondaryMap<GuestId, FrameId>,
     /// The guests that have each lane's turn or wait for it, in order.
     lanes: BTreeMap<u64, Vec<FrameId>>,
+    last_leaver: delays::LastLeaver,
     commands: commands::Commands,
     hash_backlog: crate::io::HashBacklog,
     commits: BTreeMap<u64, groups::Committing>,
@@ -257,6 +259,7 @@ impl Execution {
             pooled_readers: BTreeMap::new(),
             duplicates: BTreeMap::new(),
             guests: SecondaryMap::new(),
+            last_leaver: Default::default(),
             lanes: BTreeMap::new(),
             commands: commands::Commands::new(),
             commits: BTreeMap::new(),

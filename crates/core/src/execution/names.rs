@@ -138,6 +138,7 @@ impl Execution {
             items: self.item_numbers(id),
             ordinals: super::each::namesakes::ordinals(self, id),
             waits_for: self.dependencies_to_send(id),
+            waited: super::delays::waited(self, id),
             needs: super::outgrowing::needs_of(self, id),
             larger_memories: super::outgrowing::sizes_left(self, id),
             stamp: self.body_stamp(id),

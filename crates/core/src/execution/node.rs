@@ -48,6 +48,8 @@ pub(super) struct Node {
     /// The values of its blocks so far, and how many of those have ended.
     values: Vec<Arc<Decoded>>,
     pub blocks_ended: usize,
+    /// When the latest of those did.
+    pub blocks_came_at: Time,
     /// For the arguments that it has worked out from those, and an `each`'s sinks that wait to be acknowledged.
     pub charge: Charge,
     pub state: State,
@@ -142,6 +144,7 @@ impl Execution {
             outs,
             values: Vec::new(),
             blocks_ended: 0,
+            blocks_came_at: Time::ZERO,
             charge: self.budget.held.charge(0),
             state: State::Waiting,
             ended_each: None,
@@ -345,7 +348,10 @@ impl Execution {
             match self.streams.peek(reader, u64::MAX) {
                 Next::Wait => return Ok(false),
                 Next::Barrier => {}
-                Next::End => self.nodes[id].blocks_ended += 1,
+                Next::End => {
+                    self.nodes[id].blocks_ended += 1;
+                    self.nodes[id].blocks_came_at = self.now;
+                }
                 Next::Pieces(pieces) => {
                     let (Piece::Data(encoded), pos) = pieces[0].clone() else { unreachable!("a block is an item") };
                     if !self.ask_to_keep(id, self.values.cost(pos.digest, &encoded))? {

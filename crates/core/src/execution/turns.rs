@@ -5,7 +5,7 @@
 
 use super::agenda::Deferred;
 use super::scope::Site;
-use super::{Execution, FrameId, NodeId, Parent, Producer, State};
+use super::{Execution, FrameId, NodeId, Parent, Producer, State, delays};
 use crate::Time;
 use crate::plan::{Contents, Step};
 use crate::streams::StreamId;
@@ -82,6 +82,7 @@ impl Execution {
                 self.guest_inputs(id).into_iter().for_each(|input| self.streams.set_eager(input, at > 0));
             }
             if is_new_turn {
+                delays::note_slot_taken(self, id);
                 self.flush_soon();
                 self.review(id);
                 for sender in self.guest(id).senders.clone() {
@@ -110,7 +111,9 @@ impl Execution {
 
     pub(super) fn leave_lane(&mut self, id: FrameId) {
         let Some(number) = self.turn(id).map(|turn| turn.lane.number) else { return };
-        self.turn(id).expect("it has one").stage = Stage::Over;
+        if let Stage::Running { .. } = std::mem::replace(&mut self.turn(id).expect("it has one").stage, Stage::Over) {
+            delays::note_slot_left(self, id);
+        }
         if let Some(lane) = self.lanes.get_mut(&number) {
             lane.retain(|&other| other != id);
             if lane.is_empty() {

@@ -15,8 +15,8 @@ pub use hashing::Hashing;
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use report::{
-    Awaited, Comeback, CommandEnding, Dependency, EngineReport, Event, MoveReason, Origin, Outcome, Parked, Part,
-    Reply, Request, Status, Wait,
+    Awaited, Comeback, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, Outcome, Parked,
+    Part, Reply, Request, Status, Wait, Waited,
 };
 pub use settings::{Limits, Settings};
 pub use tapes::{InputStamp, Kept, LogPlace, LogTail, LoggedPiece, TapeNews, TapeOrder, TokenId};

@@ -40,9 +40,15 @@ pub enum Event {
         attempt: u32,
         engine: EngineId,
         origin: Origin,
+        waited: Vec<Waited>,
         once: bool,
         /// It is an earlier attempt's process, which lay dormant and now carries on.
         thawed: bool,
+    },
+    /// It has its answer, or has timed out.
+    ApprovalEnded {
+        name: String,
+        origin: Origin,
     },
     /// One of a command's `steps`.
     StepStarted {
@@ -98,6 +104,28 @@ pub enum Awaited {
     Stream,
     /// In the `width` of an `each`, which one of its items must leave.
     Place,
+    /// What the approval itself waits for is listed too.
+    Approval,
+}
+
+/// A wait that ended before a command started. It began when the one before it ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waited {
+    pub what: Delay,
+    /// From its end to the command's start, less the time that messages were on their way.
+    pub micros_ago: u64,
+    /// What the input came from, or who had the slot.
+    pub on: Vec<Dependency>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delay {
+    /// A block or an item.
+    Input,
+    /// On a pool's engine, or in the `width` of an `each`.
+    Slot,
+    Engine,
 }
 
 /// How an attempt at a command ended.

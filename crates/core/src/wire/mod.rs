@@ -340,6 +340,8 @@ pub(crate) struct Place {
     pub is_revocable: bool,
     /// For events: what it waited for to begin, and then what each of its inputs comes from.
     pub waits_for: Vec<Option<Vec<crate::Dependency>>>,
+    /// For events too: its waits before it was handed off, counted back from when it was sent.
+    pub waited: Vec<crate::Waited>,
 }
 
 /// What tells the items around a step from others with the same names.
@@ -356,6 +358,7 @@ pub(crate) struct Ordinals {
 pub(crate) struct Begun {
     pub id: u64,
     pub origin: Box<crate::Origin>,
+    pub waited: Box<[crate::Waited]>,
     /// Or `live`.
     pub once: bool,
     pub restarts: bool,

@@ -8,6 +8,8 @@ pub struct Findings<Step = usize> {
     /// The one that failed the command, by its place or its name.
     pub failed_step: Option<Step>,
     pub tests: Option<Tests>,
+    /// How long after its start it last had to wait for input. Only its engine knows that.
+    pub input_micros: u64,
 }
 
 /// What a command's `reports` say.
@@ -64,4 +66,6 @@ pub enum AttachedFile {
     Folders,
     /// What else a shell in those needs. It comes last, in one piece.
     Surroundings,
+    /// With its path in the working folder.
+    Artifact(String),
 }

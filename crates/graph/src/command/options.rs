@@ -43,7 +43,7 @@ impl SavedOutput {
 }
 
 macro_rules! options {
-    ($($option:ident $field:ident: $kind:ident $(<$given:ty>)?, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
+    ($($(#[$attribute:meta])? $option:ident $field:ident: $kind:ident $(<$given:ty>)?, keyed: $keyed:literal, $(not_with($other:ident, $why:literal),)* $doc:literal)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub enum CommandOption {
             $(#[doc = $doc] $option,)*
@@ -127,7 +127,7 @@ macro_rules! options {
             pub saved: Option<SavedOutput>,
             /// If so, nothing is run: it is for the root's cache.
             pub cache_request: Option<Box<crate::CacheRequest>>,
-            $(#[doc = $doc] pub $field: held::$kind $(<$given>)?,)*
+            $(#[doc = $doc] $(#[$attribute])? pub $field: held::$kind $(<$given>)?,)*
         }
 
         impl CommandSpec {
@@ -135,6 +135,11 @@ macro_rules! options {
                 match option {
                     $(CommandOption::$option => self.$field = held::FromValue::from_value(value),)*
                 }
+            }
+
+            /// The globs of the files that it sends to the run's state.
+            pub fn attached(&self) -> Vec<Bytes> {
+                [&self.reports[..], &self.artifacts].concat()
             }
 
             pub fn has_reader(&self) -> bool {
@@ -241,4 +246,8 @@ options! {
         not_with(Cache, "keeps no copy of them"), not_with(Live, "saves no place in them"),
         not_with(Checkpoint, "can't carry on part of the way through them"),
         "More byte streams that it gives, by writing to [named pipes](commands.md#several-outputs) in the folder. They come out as `pipes`."
+    // Without any, a command has the digests that are stored for it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    Artifacts artifacts: Globs, keyed: true, not_with(Worker, "has its folder to itself"),
+        "Files for people, such as screenshots, which the run [keeps](reports.md#artifacts) whether it succeeds or fails."
 }

@@ -189,10 +189,10 @@ impl Fates<'_> {
             let [streams, joined] = [view.streams, view.joined].map(|fate| fates.outside(graph, node, fate));
             Some(View { graph, streams, status: status.leaves_by, joined })
         };
-        let has_reports = matches!(&command.op, Op::Command(it) if it.has(CommandOption::Reports));
+        let attaches = matches!(&command.op, Op::Command(it) if it.has(CommandOption::Reports) || it.has(CommandOption::Artifacts));
         let streams = (0..command.outputs.len()).map(bit).fold(0, |all, one| all | one) & !status;
         let own = View { graph: id, streams: only(streams), status, joined: Fate::READ };
-        let views = reach(step_out(self, id, command, &own).filter(|_| !has_reports), |view| {
+        let views = reach(step_out(self, id, command, &own).filter(|_| !attaches), |view| {
             let users = self.wiring.users[view.graph as usize].iter().filter(|_| !view.is_whole());
             let outer = users.filter_map(|&(graph, node)| {
                 let joins = matches!(node.op, Op::Each { body, .. } if self.effects(node, body) == (false, true));

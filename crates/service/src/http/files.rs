@@ -18,7 +18,7 @@ const FILE_POLICY: &str = "sandbox; default-src 'none'; style-src 'unsafe-inline
 /// A file counts among the downloads at once, so a client that takes nothing for this long is dropped.
 const STALL_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// List the files of the finished outputs in the run's own folder, and its test reports
+/// List the files of the finished outputs in the run's own folder, its test reports and its artifacts
 #[utoipa::path(get, path = "/v1/runs/{id}/files", params(("id" = String, Path)),
     responses(
         (status = 200, description = "The list", body = FileList),
@@ -73,7 +73,7 @@ async fn files_of(app: &App, id: &str) -> Result<RunFiles> {
         Ok(queue) => queue.check_folder(id).await.and(queue.has_run(id).await)?,
         Err(_) => true,
     };
-    Ok(RunFiles { run, has_run, folder })
+    Ok(RunFiles { run, has_run, folder, last_choice: app.last_choice.clone() })
 }
 
 /// One that ends early falls short of its length, so it never looks whole.

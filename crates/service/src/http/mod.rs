@@ -71,6 +71,7 @@ pub struct App {
     hooks: Semaphore,
     inspections: Semaphore,
     downloads: Arc<Semaphore>,
+    last_choice: Arc<crate::files::LastChoice>,
 }
 
 type Shared = State<Arc<App>>;
@@ -90,6 +91,7 @@ impl App {
             hooks: Semaphore::new(WRITES_AT_ONCE_MAX),
             inspections,
             downloads: Semaphore::new(DOWNLOADS_AT_ONCE_MAX).into(),
+            last_choice: Arc::default(),
         }
     }
 

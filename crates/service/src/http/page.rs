@@ -14,7 +14,7 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "index.html" "style.css" "icon.svg" "main.js" "activity.js" "api.js" "dom.js" "format.js" "graph.js"
         "history.js" "layout.js" "list.js" "logs.js" "run.js" "timeline.js" "address.js" "steps.js" "transcript.js"
         "colours.js" "resuming.js" "waits.js" "approvals.js" "reasons.js" "rerun.js" "stdout.js" "vendor/ansi.js"
-        "files.js"
+        "path.js" "files.js"
     );
     files.into_iter().fold(Router::new(), |router, (name, text)| {
         let (path, kind) = match name.rsplit_once('.').unwrap_or_default().1 {

@@ -1,10 +1,10 @@
-//! Keeps the test reports and failed commands' folders of a host's ended roots, for as long as their service keeps runs.
+//! Keeps the reports, artifacts and failed commands' folders of a host's ended roots, for as long as their service keeps runs.
 //!
 //! Each is a state folder, named `RUN-EXPIRY` with a Unix time in microseconds.
 
 use crate::folder::RunFolder;
 use crate::{blocking, now};
-use offshoot_run::folder::{FAILED, REPORTS, SCRATCH};
+use offshoot_run::folder::{ARTIFACTS, FAILED, REPORTS, SCRATCH};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,7 +13,7 @@ const SWEEP_PERIOD: Duration = Duration::from_mins(10);
 
 /// It blocks.
 pub fn keep(all: &Path, id: &str, RunFolder { local_state, .. }: &RunFolder, keep_for: Duration) -> io::Result<()> {
-    if ![REPORTS, FAILED].iter().any(|name| local_state.join(name).exists()) {
+    if ![REPORTS, ARTIFACTS, FAILED].iter().any(|name| local_state.join(name).exists()) {
         return Ok(());
     }
     offshoot_filetree::remove_tree(&local_state.join(SCRATCH))?;

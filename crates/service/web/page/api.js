@@ -16,7 +16,7 @@
  * @typedef {{ path: string, acknowledged_bytes: number, complete: boolean, partly_shown?: boolean,
  *   printed?: boolean }} Output
  * @typedef {{ engines: { engine: number, parts: Part[] }[], outputs: Output[], subgraph?: string | null,
- *   engine_seconds: number, bytes_redone: number }} Status
+ *   engine_seconds: number, bytes_redone: number, critical_path?: CriticalPath }} Status
  * @typedef {{ path: string, kind: string, bytes: number }} ListedFile
  * @typedef {{ files: ListedFile[], elsewhere: number, only_in_archive: number }} FileList
  * @typedef {{ id: number, parent: number | null, kind: string, label: string, name: string }} GraphPart
@@ -28,7 +28,10 @@
  *   answer: { verdict: string, by: string, comment: string, at: number } | null }} Approval
  * @typedef {{ passed: number, failed: number, skipped: number, failures: { name: string, message: string }[] }} Tests
  * @typedef {{ name: string, attempt: number, time?: number, text: string, hex?: string }} LogLine
- * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" }} Dependency
+ * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" | "approval" }} Dependency
+ * @typedef {"command" | "input" | "slot" | "engine" | "approval" | "starting" | "retry" | "resume" | "finishing"} Spent
+ * @typedef {{ seconds: number, floor_seconds: number, totals: Record<string, number>, stretches_left_out: number,
+ *   stretches: { what: Spent, name: string, start: number, seconds: number }[] }} CriticalPath
  * @typedef {{ items?: number[], waits_for?: Dependency[] | null }} Origin Earlier releases recorded neither.
  * @typedef {{ time: number } & (
  *   | { event: "root_started", engine: number }

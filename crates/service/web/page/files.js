@@ -1,4 +1,4 @@
-// A run's outputs and reports, one by one. A file is only ever text or pixels here, so nothing in it can run.
+// A run's outputs, artifacts and reports, one by one. A file is only ever text or pixels here, so nothing in it can run.
 
 /** @import { FileList, ListedFile } from "./api.js" */
 import { amend, here, linkTo } from "./address.js";

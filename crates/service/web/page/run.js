@@ -12,6 +12,7 @@ import { drawGraph } from "./graph.js";
 import { History } from "./history.js";
 import { LogView } from "./logs.js";
 import { linkToHistory } from "./pipeline.js";
+import { drawPath } from "./path.js";
 import { readLastLines } from "./reasons.js";
 import { offerNewRun } from "./rerun.js";
 import { askToRunAgain, spentCommands } from "./resuming.js";
@@ -68,6 +69,7 @@ class RunView {
   message = html("div", { hidden: "" });
   waiting = html("div", { class: "card message wait waiting", hidden: "" });
   graph = html("div", { class: "scroll" });
+  criticalPath = html("div", { class: "scroll" });
   timeline = html("div", { class: "scroll" });
   outputs = html("div", { class: "scroll outputs" });
   downloadNotice = html("span", { class: "trouble", role: "alert" });
@@ -123,6 +125,7 @@ class RunView {
       this.stdout?.element ?? "",
       card("Outputs", this.outputs, search("outputs"), ...download),
       this.files.element,
+      card("Critical path", this.criticalPath),
       card("Timeline", this.timeline, legend({ ...waits, ...fates })),
       card("Graph", this.graph, legend({ cut: "on another engine", busy: "working", wait: "waiting" })),
       card("Program", this.source),
@@ -227,6 +230,7 @@ class RunView {
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
     const held = heldBack(this.status?.engines ?? []);
     for (const request of requests) request.isHeldBack = held.has(request.subgraph);
+    show(this.criticalPath, drawPath(this.id, this.status?.critical_path, this.isOver));
     show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.finished_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
     if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));

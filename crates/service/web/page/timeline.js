@@ -41,18 +41,14 @@ export function drawTimeline(history, waits, run, end, requests) {
     { class: "timeline" },
     html("p", { class: "note faint" }, waits.every((it) => it.areRecorded) ? "" : NOT_RECORDED),
     html("div", { class: "faint" }, note),
-    svg(
-      "svg",
-      {},
-      ...axis.ticks.map((time) => svg("text", { x: axis.x(time), y: 16 }, time > start ? duration(time - start) : "0")),
-    ),
+    axis.scale(),
     ...shown.flatMap((row) => [label(row, run), drawLife(row, axis, run)]),
     html("div", { class: "faint" }, "acknowledged"),
     axis.lane(...drawAcknowledgements(history, axis)),
   );
 }
 
-class Axis {
+export class Axis {
   /** @param {number} start @param {number} end */
   constructor(start, end) {
     this.start = start;
@@ -70,6 +66,11 @@ class Axis {
   bar(from, to, tone, title) {
     const place = { x: this.x(from), width: this.x(this.start + Math.max(0, to - from)), y: 5, height: 12, rx: 2 };
     return svg("rect", { class: tone, ...place }, svg("title", {}, `${title}: ${duration(to - from)}`));
+  }
+
+  scale() {
+    const label = (/** @type {number} */ time) => (time > this.start ? duration(time - this.start) : "0");
+    return svg("svg", {}, ...this.ticks.map((time) => svg("text", { x: this.x(time), y: 16 }, label(time))));
   }
 
   /** @param {...SVGElement} marks */
@@ -112,7 +113,17 @@ function drawLife({ life, waits }, axis, run) {
   else if (fed < started) bars.push(axis.bar(fed, started, "wait", "Waiting for an engine"));
   if (life.started !== undefined && (fed < ended || life.ended))
     bars.push(axis.bar(Math.max(fed, started), ended, ...fateOf(life, run)));
-  return axis.lane(...bars);
+  return axis.lane(...bars, ...drawItems(life, axis));
+}
+
+/** The commands of an engine that has taken several hand-offs, as a pool's does. @param {Life} life @param {Axis} axis */
+function drawItems({ handOffs, commands }, axis) {
+  const visible = commands.filter(
+    ({ started, ended = axis.end }) => ended - started > (axis.end - axis.start) / MARKS_MAX,
+  );
+  return (handOffs.length > 1 ? visible.slice(0, MARKS_MAX) : []).map(({ name, started, ended = axis.end }) =>
+    axis.bar(started, ended, "item", name),
+  );
 }
 
 /** @param {Life} life @param {Run} run @returns {[tone: string, title: string]} */

@@ -24,6 +24,7 @@ import {
 import "./explanations.js";
 import "./files.js";
 import "./orders.js";
+import "./paths.js";
 import "./truths.js";
 
 const MARKUP = "<img src=x onerror=alert(1)><b>é</b>";

@@ -277,7 +277,7 @@ test("a run that has only printed has nothing to download", async () => {
 });
 
 test("a log says that the middle of a failed command's stdout is left out, whatever is searched for", async () => {
-  runProgram("middle", `sh('''seq 90000; echo FAILED; seq 90000; exit 1''') | write("middle.log")`, "--quiet");
+  runProgram("middle", `sh('''seq 700000; echo FAILED; seq 90000; exit 1''') | write("middle.log")`, "--quiet");
   await withLog("middle", "sh", async (page) => {
     await page.getByLabel("Search the log").fill("failed");
     await see(page, ".log", "No line matches");

@@ -60,3 +60,20 @@ test("the failed tests past the twentieth are in a report that the step leads to
     await see(page, ".file pre", "case_25");
   });
 });
+
+test("a failed command's artifacts can be opened and linked, and a page among them doesn't run", async () => {
+  writeFileSync(join(folder, "shot.png"), readFileSync(join(import.meta.dirname, "../../../../docs/images/run.png")));
+  const program = `treatment main() {
+    let ui = sh('''cp shot.png cart.png; echo '<script>localStorage.clear()</script>' > trace.html; false''',
+      files: read_files("shot.png"), artifacts: ["*.png", "*.html"]) on engine()
+  }`;
+  await withPage(submitText("screenshots", program, "--upload=shot.png"), async (page) => {
+    await see(page, ".files tr:nth-child(2)", /trace\.htmlartifact/);
+    await page.getByRole("link", { name: "commands.artifacts/ui/sh/1/cart.png" }).click();
+    await see(page, ".file canvas");
+    await page.goto(page.url().replace("cart.png", "trace.html"));
+    await see(page, ".file pre", "<script>");
+    await page.reload();
+    await see(page, ".file pre", "<script>");
+  });
+});

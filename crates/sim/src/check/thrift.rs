@@ -23,6 +23,7 @@ pub struct Effort {
     /// The commands that say `duplicate`.
     pub duplicable: BTreeSet<String>,
     pub events: Vec<Event>,
+    pub event_times: Vec<offshoot_core::Time>,
     pub guesses: Guesses,
 }
 

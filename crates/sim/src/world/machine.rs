@@ -350,6 +350,7 @@ impl World<'_> {
             }
             _ => {}
         }
+        self.effort.event_times.push(self.now);
         self.effort.events.push(event);
     }
 

@@ -123,6 +123,11 @@ impl<'a> Scene<'a> {
         &self.world.effort.events
     }
 
+    /// When each of those came.
+    pub fn event_times(&self) -> &[Time] {
+        &self.world.effort.event_times
+    }
+
     /// Of each root that has ended by itself.
     pub fn outcomes(&self) -> &[Outcome] {
         &self.world.record.outcomes

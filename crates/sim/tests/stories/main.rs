@@ -6,6 +6,7 @@ mod chains;
 mod changed_values;
 mod checkpoints;
 mod costs;
+mod critical_paths;
 mod depth;
 mod discarded;
 mod dormancy;

@@ -25,6 +25,9 @@ pub fn render(report: &Report) -> String {
     run["status"] = report.phase.name().into();
     run["engines"] = engines.iter().map(engine).collect();
     run["cache"] = report.cache.to_json();
+    if let Some(path) = &report.critical_path {
+        run["critical_path"] = json!(path);
+    }
     if !report.approvals.is_empty() {
         run["approvals"] = json!(report.approvals);
     }

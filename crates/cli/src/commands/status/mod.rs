@@ -2,13 +2,14 @@
 
 mod cache;
 mod json;
+mod path;
 mod reported;
 mod served;
 mod text;
 
 use super::service::{ServiceArgs, run_id};
 use crate::error::{Error, Result};
-use offshoot_core::{EngineReport, Outcome, Reply, Request, Status};
+use offshoot_core::{CriticalPath, EngineReport, Outcome, Reply, Request, Status};
 use offshoot_engine::reporting::Totals;
 use offshoot_run::Ending;
 use offshoot_run::approvals::{Approval, Approvals};
@@ -39,6 +40,7 @@ struct Report {
     outputs: Vec<OutputStatus>,
     cache: cache::Lookups,
     approvals: Vec<Approval>,
+    critical_path: Option<CriticalPath>,
 }
 
 enum Phase {
@@ -90,7 +92,11 @@ pub fn run(args: Args) -> Result {
         },
         _ => phase,
     };
-    let cache = cache::Lookups::read(events.as_deref().unwrap_or(&offshoot_engine::Root::events_path(state)));
+    let own_events = offshoot_engine::Root::events_path(state);
+    let events_path = events.as_deref().unwrap_or(&own_events);
+    let cache = cache::Lookups::read(events_path);
+    let has_ended = matches!(&phase, Phase::Ended(outcome) if outcome.parked.is_none());
+    let critical_path = has_ended.then(|| offshoot_engine::reporting::critical_path(events_path)).flatten();
     let mut outputs = offshoot_storage::outputs(state).map_err(Error::invalid)?;
     if matches!(&phase, Phase::Ended(outcome) if outcome.status == Status::Succeeded) {
         // The journals of earlier releases still list the outputs of abandoned attempts.
@@ -102,7 +108,7 @@ pub fn run(args: Args) -> Result {
         None => Totals::of_state(&offshoot_run::folder::local(state)),
     };
     let totals = totals.map_err(Error::failed_to("read the run's events"))?;
-    let report = Report { phase, cache, outputs, approvals, totals };
+    let report = Report { phase, cache, outputs, approvals, totals, critical_path };
     crate::print(match args {
         Args { json: true, .. } => json::render(&report),
         Args { details: true, .. } => text::details(&report),

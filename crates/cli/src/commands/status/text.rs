@@ -35,6 +35,7 @@ pub fn details(report: &Report) -> String {
     let mut lines = vec![if report.outputs.is_empty() { "\nOutputs: none" } else { "\nOutputs:" }.into()];
     lines.extend(report.outputs.iter().map(output));
     lines.extend(report.cache.lines());
+    lines.extend(report.critical_path.iter().flat_map(super::path::lines));
     if let Phase::Running(engines) = &report.phase {
         lines.push("\nEngines:".into());
         tree(engines, &mut lines);

@@ -299,3 +299,40 @@ fn engine_seconds_include_those_of_a_root_that_died() {
     assert!(seconds > before && finish["added_engine_seconds"] == seconds, "{finish} after {before}");
     assert_eq!(folder.status(&state)["engine_seconds"], seconds);
 }
+
+/// The commands and approvals on the critical path that `status` gives.
+fn critical_path(folder: &Folder, state: &str) -> Vec<String> {
+    let path = &folder.status(state)["critical_path"];
+    let seconds = |of: &serde_json::Value| of["seconds"].as_f64().unwrap();
+    let stretches = path["stretches"].as_array().unwrap();
+    assert!((stretches.iter().map(seconds).sum::<f64>() - seconds(path)).abs() < 1e-3, "{path}");
+    let named = stretches.iter().filter(|it| it["what"] == "command" || it["what"] == "approval");
+    named.map(|it| it["name"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn the_critical_path_goes_through_files_a_once_command_and_finally() {
+    let folder = Folder::new();
+    let program = r#"treatment main() {
+        let build = sh("echo a > a", keep: ["a"]) on engine()
+        let sign = sh("cat a", files: build.files, after: [build.status], once: true)
+        let ship = sh("true", after: [sign.status]) on engine()
+    }
+    treatment finally(status: String) { let tidy = sh("true") }"#;
+    let ended = folder.start(program, "").ends("succeeded");
+    assert_eq!(critical_path(&folder, &ended.state), ["build/sh", "sign/sh", "ship/sh", "finally/tidy/sh"]);
+    let text = folder.ask(&format!("status {}", ended.state));
+    assert!(text.contains("Its floor, the longest chain of commands, is") && text.contains("Critical path:"), "{text}");
+}
+
+#[test]
+fn the_critical_path_of_a_resumed_run_has_the_attempt_that_failed() {
+    let folder = Folder::new();
+    let body = r#"let test = sh('''test -e "$LC_TEST_FOLDER/mended"''')"#;
+    let ended = folder.start_body(body, "").ends("failed");
+    assert_eq!(critical_path(&folder, &ended.state), ["test/sh"]);
+    folder.write("mended", "");
+    folder.resume(&ended.state, "").ends("succeeded");
+    assert_eq!(critical_path(&folder, &ended.state), ["test/sh", "test/sh"]);
+    assert!(folder.status(&ended.state)["critical_path"]["totals"]["resume"].as_f64().unwrap() > 0.0);
+}

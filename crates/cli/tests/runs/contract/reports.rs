@@ -118,3 +118,55 @@ fn a_report_that_is_huge_or_in_utf_16_is_passed_over_by_name() {
     assert!(log.contains("`huge.xml`: it is passed over") && log.contains("`wide.xml`: it is UTF-16"), "{log}");
     assert!(!folder.has(&format!("{state}/commands.reports")));
 }
+
+#[test]
+fn artifacts_are_kept_byte_for_byte_however_the_command_ends() {
+    for (end, status) in [("true", "succeeded"), ("exit 1", "failed")] {
+        let folder = Folder::new();
+        folder.write("given.png", b"\xFF\xFE\0<");
+        let body = format!(
+            r#"let ui = sh('''mkdir shots; cp given.png shots/a.png; seq 200000 > shots/long.png; : > empty.png
+                truncate -s 65M large.png; ln -s given.png link.png; echo '<testsuite/>' > r.xml; {end}''',
+                files: read_files("given.png"), artifacts: ["**/*.png", "none"], reports: ["r.xml"]) on engine()"#
+        );
+        let ended = folder.start_body(&body, "").ends(status);
+        let kept = format!("{}/commands.artifacts/ui/sh/1", ended.state);
+        assert_eq!(folder.files(&kept).len(), 3);
+        assert_eq!(folder.read(&format!("{kept}/shots/a.png")), folder.read("given.png"));
+        let numbers = String::from_iter((1..=200_000).map(|number| format!("{number}\n")));
+        assert!(folder.text(&format!("{kept}/shots/long.png")) == numbers);
+        assert!(folder.read(&format!("{kept}/empty.png")).is_empty());
+        assert_eq!(folder.files(&format!("{}/commands.reports", ended.state)).len(), 1);
+        let log = folder.ask(&format!("logs {}", ended.state));
+        assert!(log.contains("[artifacts: `large.png`: it isn't kept") && !log.contains("JUnit"), "{log}");
+    }
+}
+
+#[test]
+fn artifacts_are_masked_and_a_hit_in_the_cache_gives_them_again() {
+    let folder = Folder::new();
+    folder.write("word", "hunter2");
+    let program = r#"treatment main(word: Secret) {
+        let ui = sh('''tally ui; echo "key=$W" > a.txt; : > b.txt; echo c > c.txt''',
+            env: { W: word }, artifacts: ["*.txt"], cache: true)
+    }"#;
+    for _ in 0..2 {
+        let ended = folder.start(program, "word=file:word --cache cache").ends("succeeded");
+        let read = |name| folder.read(&format!("{}/commands.artifacts/ui/sh/1/{name}.txt", ended.state));
+        assert_eq!(["a", "b", "c"].map(read), [&b"key=***\n"[..], b"", b"c\n"]);
+    }
+    assert_eq!(folder.tally("ui"), 1);
+}
+
+#[test]
+fn artifacts_in_cache_folders_neither_come_back_nor_are_expected_again() {
+    let folder = Folder::new();
+    let body = r#"let ui = sh('''tally ui; mkdir -p target; echo >> target/runs; : > "target/$(wc -l < target/runs).png"''',
+        cache_folders: ["target"], artifacts: ["target/*.png"]) on engine()"#;
+    for run in 1..=2 {
+        let kept = format!("{}/commands.artifacts", super::cache_folders::start(&folder, body, "").succeeds().state);
+        assert!(folder.has(&format!("{kept}/ui/sh/1/target/{run}.png")));
+        assert_eq!(folder.files(&kept).len(), 1);
+    }
+    assert_eq!(folder.tally("ui"), 2);
+}

@@ -211,8 +211,8 @@ fn stderr_is_masked_for_its_reader_and_stdout_is_not() {
 #[test]
 fn the_gap_in_a_logged_stdout_leaves_no_part_of_a_secret() {
     let handed_on =
-        "sh('''echo $WORD''', env: { WORD: word }) | sh('''yes | head -c 262100; cat; seq 20000; exit 1''')";
-    let encoded = "sh('''seq 100000; echo $WORD | base64; yes | head -c 16000; exit 1''', env: { WORD: word })";
+        "sh('''echo $WORD''', env: { WORD: word }) | sh('''yes | head -c 4194260; cat; seq 20000; exit 1''')";
+    let encoded = "sh('''seq 700000; echo $WORD | base64; yes | head -c 16000; exit 1''', env: { WORD: word })";
     for call in [handed_on, encoded] {
         let folder = Folder::new();
         folder.write("word", "q7Zr0w".repeat(100));

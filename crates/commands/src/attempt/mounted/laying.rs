@@ -152,9 +152,10 @@ struct Choice {
 
 impl Choice {
     fn new(spec: &CommandSpec) -> Result<Self, String> {
-        let given = [&spec.keep, &spec.keep_optional, &spec.emit, &spec.reports, &spec.checkpoint_files]
-            .into_iter()
-            .filter(|it| !it.is_empty());
+        let given =
+            [&spec.keep, &spec.keep_optional, &spec.emit, &spec.reports, &spec.artifacts, &spec.checkpoint_files]
+                .into_iter()
+                .filter(|it| !it.is_empty());
         // An exclusion may turn out to be a file's very name, and then excludes no other.
         let is_sure = |text: &&Bytes| !text.starts_with(b"!") || !text.iter().any(|byte| b"[?\\".contains(byte));
         let widest = |patterns: &Vec<Bytes>| Glob::kept(patterns.iter().filter(is_sure));

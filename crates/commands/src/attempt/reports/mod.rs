@@ -1,4 +1,5 @@
-//! Sends the files of `reports` to the root, and finds the failed tests in them. Trouble with them is only logged.
+//! Sends the files of `reports` and `artifacts` to the root, and finds the failed tests in the reports. Trouble with them is
+//! only logged.
 
 mod junit;
 
@@ -16,22 +17,41 @@ use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-/// Of one attempt's reports together. Those past it are read, but not kept.
+/// Of one attempt's files of one kind together. Reports past it are read, but not kept.
 const KEPT_BYTES_MAX: u64 = 64 << 20;
 /// The command ends only afterwards, and its timeout no longer holds.
 const READ_BYTES_MAX: u64 = 512 << 20;
 const FILES_MAX: usize = 10_000;
 const COMPLAINTS_MAX: usize = 10;
 
-pub fn glob(spec: &CommandSpec) -> Result<Option<Glob>, String> {
-    (!spec.reports.is_empty()).then(|| Glob::kept(&spec.reports)).transpose()
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Reports,
+    Artifacts,
+}
+
+impl Kind {
+    fn option(self) -> &'static str {
+        match self {
+            Self::Reports => "reports",
+            Self::Artifacts => "artifacts",
+        }
+    }
+}
+
+/// Of those options that it has.
+pub fn globs(spec: &CommandSpec) -> Result<Vec<(Kind, Glob)>, String> {
+    let all = [(Kind::Reports, &spec.reports), (Kind::Artifacts, &spec.artifacts)];
+    all.into_iter().filter(|(_, it)| !it.is_empty()).map(|(kind, it)| Ok((kind, Glob::kept(it)?))).collect()
 }
 
 struct Collector {
+    kind: Kind,
     work: PathBuf,
     is_from_container: bool,
     given: Given,
     secrets: Arc<SecretForms>,
+    has_secrets: bool,
     tests: Option<Tests>,
     read_bytes: u64,
     kept_bytes: u64,
@@ -39,27 +59,31 @@ struct Collector {
 }
 
 impl Attempt {
-    /// Trouble is logged only the last time.
+    /// With its artifacts. Trouble is logged only the last time.
     pub(super) async fn send_reports(&self, work: PathBuf, is_last: bool) -> Option<Tests> {
-        let glob = glob(&self.spec).ok()??;
-        let (secrets, is_from_container) = (self.secrets.clone(), self.has_container());
-        let mut collector = Collector {
-            work,
-            is_from_container,
-            given: self.given(),
-            secrets,
-            tests: None,
-            read_bytes: 0,
-            kept_bytes: 0,
-            complaints: vec![],
-        };
-        let collect = move |courier: Courier| {
-            collector.collect(&glob, &courier);
-            collector
-        };
-        let Collector { mut tests, complaints, .. } = self.attach(collect).await?;
-        for complaint in complaints.into_iter().filter(|_| is_last) {
-            self.say(&format!("[reports: {complaint}]")).await;
+        let mut tests = None;
+        for (kind, glob) in globs(&self.spec).ok()? {
+            let mut collector = Collector {
+                kind,
+                work: work.clone(),
+                is_from_container: self.has_container(),
+                given: self.given(),
+                secrets: self.secrets.clone(),
+                has_secrets: !self.spec.hidden.is_empty() || !self.spec.secrets.is_empty(),
+                tests: None,
+                read_bytes: 0,
+                kept_bytes: 0,
+                complaints: vec![],
+            };
+            let collect = move |courier: Courier| {
+                collector.collect(&glob, &courier);
+                collector
+            };
+            let Some(collector) = self.attach(collect).await else { break };
+            for complaint in collector.complaints.into_iter().filter(|_| is_last) {
+                self.say(&format!("[{}: {complaint}]", kind.option())).await;
+            }
+            tests = tests.or(collector.tests);
         }
         for test in tests.iter_mut().flat_map(|tests| &mut tests.failures) {
             for text in [&mut test.name, &mut test.message] {
@@ -88,7 +112,7 @@ impl Collector {
         }
         if files.next().is_some() {
             self.complaints.push(format!("only the first {FILES_MAX} files were read"));
-        } else if self.tests.is_none() && self.complaints.is_empty() {
+        } else if self.kind == Kind::Reports && self.tests.is_none() && self.complaints.is_empty() {
             self.complaints.push("no file matches".into());
         }
     }
@@ -104,17 +128,25 @@ impl Collector {
             return Err(io::Error::other("it was replaced while it was read"));
         }
         let length = found.metadata.len();
-        if length > READ_BYTES_MAX - self.read_bytes {
+        if self.kind == Kind::Reports && length > READ_BYTES_MAX - self.read_bytes {
             let limit = READ_BYTES_MAX >> 20;
             return Err(io::Error::other(format!("it is passed over, since only {limit} MiB of reports are read")));
         }
         self.read_bytes += length;
         let mut input = BufReader::new((&file).take(length));
         // No secret would be recognised in it.
-        if matches!(input.fill_buf()?, [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] | [b'<', 0, ..] | [0, b'<', ..]) {
+        if (self.kind == Kind::Reports || self.has_secrets)
+            && matches!(input.fill_buf()?, [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..] | [b'<', 0, ..] | [0, b'<', ..])
+        {
             return Err(io::Error::other("it is UTF-16, and isn't kept: save it as UTF-8"));
         }
-        let parsed = junit::add_tests(input, self.tests.get_or_insert_default());
+        let (name, parsed) = match self.kind {
+            Kind::Reports => {
+                (AttachedFile::Report(path.into()), junit::add_tests(input, self.tests.get_or_insert_default()))
+            }
+            Kind::Artifacts if length == 0 => return courier.send_empty(AttachedFile::Artifact(path.into())),
+            Kind::Artifacts => (AttachedFile::Artifact(path.into()), Ok(())),
+        };
         if self.kept_bytes + length > KEPT_BYTES_MAX {
             return Err(io::Error::other(format!(
                 "it isn't kept, since a command's may have {} MiB",
@@ -123,8 +155,7 @@ impl Collector {
         }
         self.kept_bytes += length;
         (&file).rewind()?;
-        let (mut input, mut output) =
-            (BufReader::new(file.take(length)), courier.begin(AttachedFile::Report(path.into())));
+        let (mut input, mut output) = (BufReader::new(file.take(length)), courier.begin(name));
         let mut mask = Mask::new(self.secrets.clone());
         while let data @ [_, ..] = input.fill_buf()? {
             let data = Bytes::copy_from_slice(data);

@@ -24,8 +24,8 @@ impl Execution {
 
 /// Their digest is stored with each checkpoint, so an option that joins the cache's key after 0.5.0 must stay out too.
 fn basic_options(spec: &CommandSpec) -> CommandSpec {
-    let (reports, cache_folders, dependency_folders) = Default::default();
-    CommandSpec { reports, cache_folders, dependency_folders, ..spec.keyed() }
+    let (reports, artifacts, cache_folders, dependency_folders) = Default::default();
+    CommandSpec { reports, artifacts, cache_folders, dependency_folders, ..spec.keyed() }
 }
 
 fn digest(value: &impl serde::Serialize) -> [u8; 32] {
@@ -39,7 +39,13 @@ mod tests {
     #[test]
     fn options_have_the_digest_that_checkpoint_files_are_saved_with() {
         let [reports, cache_folders, dependency_folders] = ["a", "b", "c"].map(|glob| vec![glob.into()]);
-        let spec = CommandSpec { reports, cache_folders, dependency_folders, ..CommandSpec::default() };
+        let spec = CommandSpec {
+            artifacts: vec!["d".into()],
+            reports,
+            cache_folders,
+            dependency_folders,
+            ..CommandSpec::default()
+        };
         assert_eq!(digest(&basic_options(&spec))[..4], [137, 197, 247, 136]);
     }
 }

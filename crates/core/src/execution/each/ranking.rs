@@ -303,6 +303,8 @@ fn fill_places(execution: &mut Execution, id: NodeId) {
         }
         let number = take_next(execution, id, first);
         let frame = execution.item(id, number).frame.expect("it is held");
+        let places = execution.each(id).places;
+        places.note_release(&mut execution.frames[frame].arrival, execution.now);
         execution.frames[frame].nodes.clone().into_iter().for_each(|node| execution.wake(node));
         execution.wake(id);
     }

@@ -104,7 +104,10 @@ impl Execution {
         let is_opened = self.streams.is_opened(self.streams.stream_of(reader));
         let peek = if is_opened { Streams::peek } else { Streams::peek_headers };
         let (piece, Pos { mark, provenance, .. }) = match peek(&mut self.streams, reader, has_place.into()) {
-            Next::Wait => return false,
+            Next::Wait => {
+                self.each(id).places.note_stop(has_place);
+                return false;
+            }
             Next::Barrier => {
                 if self.streams.is_firm(reader) {
                     self.each(id).firm = start.offset;
@@ -177,7 +180,10 @@ impl Execution {
         let (plan, args) = (each.body, each.args.iter().cloned().chain([value]).collect());
         let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
         let inputs: Vec<StreamId> = body.into_iter().chain(outer).collect();
-        self.start_frame(plan, parent, args, &inputs, outputs)
+        let (places, is_linked) = (self.each(id).places, self.is_linked(id));
+        let frame = self.start_frame(plan, parent, args, &inputs, outputs);
+        places.note_start(&mut self.frames[frame].arrival, is_linked);
+        frame
     }
 
     fn start_item(&mut self, id: NodeId, start: Pos, value: Value, piece: &Piece) {

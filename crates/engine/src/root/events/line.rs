@@ -1,7 +1,7 @@
 //! The events' format.
 
 use super::KindTime;
-use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Status};
+use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Status, Waited};
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
@@ -54,10 +54,17 @@ pub enum Line {
         log_attempt: Option<u32>,
         #[serde(flatten)]
         origin: Option<Origin>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        waited: Vec<Waited>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         once: bool,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         thawed: bool,
+    },
+    ApprovalEnded {
+        name: String,
+        #[serde(flatten)]
+        origin: Origin,
     },
     StepStarted {
         name: String,
@@ -72,6 +79,8 @@ pub enum Line {
         outcome: CommandEnding,
         exit_code: Option<i64>,
         seconds: f64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        input_micros: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         cpu_seconds: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -148,13 +157,21 @@ impl From<Event> for Line {
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
-            Event::CommandStarted { name, attempt, engine, origin, once, thawed } => {
-                Self::CommandStarted { name, attempt, engine, log_attempt: None, origin: Some(origin), once, thawed }
-            }
             Event::JobFinished { name, failed_step } => {
                 let outcome = if failed_step.is_some() { Status::Failed } else { Status::Succeeded };
                 Self::JobFinished { name, outcome, subgraph: failed_step }
             }
+            Event::CommandStarted { name, attempt, engine, origin, waited, once, thawed } => Self::CommandStarted {
+                name,
+                attempt,
+                engine,
+                log_attempt: None,
+                origin: Some(origin),
+                waited,
+                once,
+                thawed,
+            },
+            Event::ApprovalEnded { name, origin } => Self::ApprovalEnded { name, origin },
             Event::StepStarted { name, attempt, engine, step } => Self::StepStarted { name, attempt, engine, step },
             Event::CommandFinished { name, attempt, engine, outcome, exit_code, seconds, reason, usage, findings } => {
                 let (cpu_seconds, peak_memory_bytes) =
@@ -166,6 +183,7 @@ impl From<Event> for Line {
                     outcome,
                     exit_code,
                     seconds,
+                    input_micros: Some(findings.input_micros).filter(|micros| *micros > 0),
                     cpu_seconds,
                     peak_memory_bytes,
                     reason,

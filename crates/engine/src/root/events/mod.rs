@@ -6,11 +6,13 @@ mod line;
 mod progress;
 mod relay;
 pub(super) mod rotation;
+mod timing;
 mod totals;
 
 pub use file::EventFile;
 pub use kinds::{KindTime, OwnTime};
 pub use line::Line;
+pub use timing::critical_path;
 pub use totals::Totals;
 
 use crate::driver::Driver;

@@ -1,10 +1,10 @@
-//! The files that commands send to the state folder: their test reports, and what the latest failures have left.
+//! The files that commands send to the state folder: their test reports and artifacts, and what the latest failures have left.
 
 use bytes::Bytes;
 use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
 use offshoot_graph::{AttachedFile, Attachment};
 use offshoot_run::failure_key::FailureKey;
-use offshoot_run::folder::{FAILED, REPORTS};
+use offshoot_run::folder::{ARTIFACTS, FAILED, REPORTS};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
@@ -52,6 +52,7 @@ struct Arriving {
     received: u64,
 }
 
+/// Or an artifact.
 struct Report {
     file: Arriving,
     mask: Mask,
@@ -143,17 +144,21 @@ impl Attachments {
         Self { key_url: FailureKey::url(place), ..self }
     }
 
-    /// Gives a line for the command's log, or nothing. Only a report was asked for, so only its loss is worth one.
+    /// Gives a line for the command's log, or nothing. Nobody asked for a failure's folders, so their loss is worth none.
     pub fn save(&mut self, command: &str, attempt: u32, piece: &Attachment) -> String {
-        let AttachedFile::Report(path) = &piece.file else {
-            _ = self.save_failure((command.into(), attempt), piece);
-            return String::new();
+        let (folder, option, path) = match &piece.file {
+            AttachedFile::Report(path) => (REPORTS, "reports", path),
+            AttachedFile::Artifact(path) => (ARTIFACTS, "artifacts", path),
+            AttachedFile::Folders | AttachedFile::Surroundings => {
+                _ = self.save_failure((command.into(), attempt), piece);
+                return String::new();
+            }
         };
         let path = &self.name_report((command.into(), attempt), path, piece.offset == 0);
-        let file = self.state.join(REPORTS).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
+        let file = self.state.join(folder).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
         match self.save_report((command.into(), attempt), &file, piece) {
             Err(error) if fs::remove_file(&file).is_ok() || piece.offset == 0 => {
-                format!("[reports: `{path}` could not be saved: {error}]\n")
+                format!("[{option}: `{path}` could not be saved: {error}]\n")
             }
             _ => String::new(),
         }

@@ -9,7 +9,7 @@ mod outbox;
 mod summary;
 
 pub use super::events::rotation::Rotation;
-pub use super::events::{KindTime, Totals};
+pub use super::events::{KindTime, Totals, critical_path};
 pub use super::rolling::kept_from;
 pub use notice::Notice;
 pub use outbox::{Outbox, Report};

@@ -1,0 +1,119 @@
+//! The critical path of runs whose answer is known.
+
+use offshoot_core::{CriticalPath, Event, Spent, Status, Time, Timeline};
+use offshoot_sim::{Scene, Story};
+
+fn path_of(run: &mut Scene<'_>) -> CriticalPath {
+    run.finish();
+    let mut timeline = Timeline::default();
+    timeline.start_root(0.0);
+    for (time, event) in run.event_times().iter().map(Time::as_secs_f64).zip(run.events().iter().cloned()) {
+        match event {
+            Event::CommandStarted { name, attempt, engine, origin, waited, .. } => {
+                timeline.start_command(time, (name, attempt, engine), origin, waited);
+            }
+            Event::CommandFinished { name, attempt, engine, outcome, findings, .. } => {
+                timeline.finish_command(time, &(name, attempt, engine), outcome, findings.input_micros);
+            }
+            _ => timeline.note_time(time),
+        }
+    }
+    timeline.finish_run(0.0, Status::Succeeded);
+    timeline.critical_path().unwrap()
+}
+
+/// Its stretches of half a second or more, in whole seconds, and its floor.
+fn assert_path(path: &CriticalPath, expected: &str, floor_seconds: f64) {
+    let long = path.stretches.iter().filter(|it| it.seconds > 0.499);
+    let long = Vec::from_iter(long.map(|it| match it.what {
+        Spent::Command => format!("{} {}", it.name, it.seconds.round()),
+        what => format!("{what:?} {}", it.seconds.round()),
+    }));
+    assert_eq!((&*long.join(", "), path.floor_seconds.round()), (expected, floor_seconds), "{path:#?}");
+    assert!((path.totals.values().sum::<f64>() - path.seconds).abs() < 1e-6, "{path:#?}");
+}
+
+fn check(story: &Story, expected: &str, floor_seconds: f64) {
+    story.tell(|run| assert_path(&path_of(run), expected, floor_seconds));
+}
+
+#[test]
+fn it_goes_through_the_slower_of_two_values() {
+    for on in ["", "on engine()"] {
+        let program = format!(
+            r#"let build = exec(["build", "works_ms=10000"]) {on}
+            let lint = exec(["lint", "works_ms=2000"]) {on}
+            let docs = exec(["docs", "works_ms=7000"], after: [lint.status]) {on}
+            let ship = exec(["ship", "works_ms=3000"], after: [build.status, lint.status]) {on}"#
+        );
+        check(&crate::story(&program), "build/exec 10, ship/exec 3", 13.0);
+    }
+}
+
+#[test]
+fn a_wait_for_an_engine_is_on_it_only_if_nothing_else_took_longer() {
+    let program = r#"let local = exec(["local", "works_ms=4000"])
+        let far = exec(["far", "works_ms=2000"]) on engine()
+        let last = exec(["last", "works_ms=1000"], after: [local.status, far.status])"#;
+    for (milliseconds, expected) in [(1000, "local/exec 4, last/exec 1"), (6000, "Engine 6, far/exec 2, last/exec 1")] {
+        crate::story(program).tell(|run| {
+            run.set_capacity(0);
+            run.wait_ms(milliseconds);
+            run.set_capacity(8);
+            // It has the orchestrator look at its queue.
+            run.crowd_out(false);
+            assert_path(&path_of(run), expected, 5.0);
+        });
+    }
+}
+
+#[test]
+fn it_has_the_items_that_held_the_slot() {
+    // Two slots take 3 + 2 + 7 and 4 + 6 seconds.
+    for place in ["on pool(size: 2), width: 5", "on pool(size: 2), width: 2", "on engine(), width: 2", ", width: 2"] {
+        let program = format!(
+            r#"let all = [3, 4, 2, 6, 7] | items() | each(n => exec(["job{{n}}", "works_ms={{n}}000"]) {place}) | write("data")"#
+        );
+        check(&crate::story(&program), "all[0]/exec 3, all[2]/exec 2, all[4]/exec 7", 7.0);
+    }
+}
+
+#[test]
+fn it_has_each_of_the_brief_items_that_were_queued_for_one_slot() {
+    let program =
+        r#"range(40) | each(n => exec(["job{n}", "works_ms=20"]) on pool(size: 1), width: 4) | write("data")"#;
+    crate::story(program).tell(|run| {
+        let path = path_of(run);
+        let items = path.stretches.iter().filter(|it| it.what == Spent::Command).map(|it| it.items[0]);
+        assert_eq!(Vec::from_iter(items), Vec::from_iter(0..40));
+    });
+}
+
+#[test]
+fn it_has_the_steps_that_share_a_named_pool() {
+    let program = r#"let one = pool(size: 1)
+        let gate = exec(["gate", "works_ms=1000"])
+        let first = exec(["first", "works_ms=4000"]) on one
+        let second = exec(["second", "works_ms=2000"], after: [gate.status]) on one"#;
+    check(&crate::story(program), "first/exec 4, second/exec 2", 4.0);
+}
+
+#[test]
+fn a_reader_is_charged_only_from_when_it_last_waited_for_input() {
+    let program = r#"let make = exec(["make", "works_ms=6000"]) on engine()
+        let pack = make.stdout | exec(["pack", "works_ms=8000"]) on engine()
+        pack.stdout | write("data")"#;
+    check(&crate::story(program), "make/exec 6, pack/exec 2", 8.0);
+}
+
+#[test]
+fn it_has_an_attempt_that_was_lost() {
+    let program = r#"let build = exec(["build", "works_ms=2000"]) on engine()
+        let test = exec(["test", "works_ms=5000"], after: [build.status]) on engine()"#;
+    crate::story(program).tell(|run| {
+        run.until(|run| run.running("test") == 1);
+        run.wait_ms(3000);
+        run.lose("test");
+        assert_path(&path_of(run), "build/exec 2, test/exec 3, test/exec 5", 7.0);
+    });
+}
