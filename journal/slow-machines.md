@@ -39,6 +39,21 @@ Slow processors fail all four, and so are the likely cause in CI. No regression 
 - **The quiet phase** runs two heavy tests at a time, and each busy tree alone.
 - **One fault of the product:** [guard-code-passes-memory](bugs/guard-code-passes-memory.md).
 
+## Checks
+
+Under the recipe's defaults, each test of the quiet phase passed one to three times, in 24 to 477 s. These planted bugs were found:
+
+| Bug | Test | Verdict |
+|---|---|---|
+| A root that sleeps, or prints a line every 2 s | The storm of commands, and the saved items | Hung, after 120 s |
+| Every thread writes to a file each second | The slow disk | It lost its engines, and gave up after 120 s |
+| Errors name another cause | System calls | It didn't fail by the true cause |
+| 40 MiB more in the root | The saved items | It took 81 MiB |
+| Pools of 7 | The large tree | 28 and 56 engines |
+
+Two plants passed, and were no bugs: a write by the thread of leases alone, since the core renews too, and a cut journal, since the ledger
+still knows which files were saved. Both explanations are from reading, and weren't traced.
+
 ## Wrong guesses
 
 - **The disk,** since the tree writes 8 GB beside the others. It doesn't fail the test of system calls.

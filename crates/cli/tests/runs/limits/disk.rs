@@ -174,12 +174,12 @@ fn a_slow_sync_does_not_let_a_stream_run_ahead_of_a_stalled_reader() {
 
 const LEASE_SECONDS: f64 = 9.0;
 
-/// Waits for calls to be held up, and releases them after more than a lease.
+/// Waits for calls to be held up, and gives them once they have been for more than a lease.
 fn outlast_lease(run: &mut Run<'_>, disk: &SlowDisk) -> Vec<Call> {
     let calls = run.wait_for("a call was held up", |_| disk.take_held());
     keep_up_for(LEASE_SECONDS * 4.0 / 3.0);
     assert_eq!(run.events().lost(), [0; 0]);
-    calls.into_iter().filter(|call| disk.release(call)).collect()
+    calls
 }
 
 #[test]
@@ -197,13 +197,14 @@ fn writes_and_syncs_slower_than_the_lease_lose_no_engine() {
         feed.send(input[..SIZE / 8].into()).unwrap();
         let mut delayed = Vec::<Call>::new();
         while !delayed.iter().any(|call| call.is_sync) || delayed.iter().all(|call| call.is_sync) {
-            delayed.extend(outlast_lease(&mut run, disk));
+            delayed.extend(outlast_lease(&mut run, disk).into_iter().filter(|call| disk.release(call)));
         }
 
         disk.hold_first_calls_of(&Vec::from_iter(run.events().started().iter().map(|engine| engine.pid)));
         feed.send(input[SIZE / 8..].into()).unwrap();
+        let held = outlast_lease(&mut run, disk);
         run.part_waiting_for("disk");
-        assert!(!outlast_lease(&mut run, disk).is_empty());
+        assert!(held.iter().all(|call| disk.release(call)));
 
         disk.hold_first_calls_of(&[]);
         drop(feed);
