@@ -19,8 +19,8 @@ mod units;
 
 pub use arguments::{bind_arguments, default_arguments};
 pub use diagnostics::Diagnostics;
-pub use emit::fit_to_arguments;
 pub use emit::walk::expressions;
+pub use emit::{bulk_on_root, fit_to_arguments};
 pub use format::format_named;
 use offshoot_graph::Program;
 use offshoot_treatment::Registry;

@@ -73,7 +73,7 @@ impl Command {
         match self {
             Self::Run(args) => run::run(args, treatments),
             Self::Resume(args) => resume::run(args, treatments),
-            Self::Status(args) => status::run(args),
+            Self::Status(args) => status::run(args, treatments),
             Self::Logs(args) => logs::run(args),
             Self::Shell(args) => shell::run(args),
             Self::Cancel(args) => cancel::run(args, treatments),

@@ -35,7 +35,7 @@ pub use ends::{Whole, await_checks};
 pub use file_forms::{fit_to_arguments, known_entries};
 pub use finish::finish;
 pub use guards::{is_sink, runs_once};
-pub use locators::KnownTexts;
+pub use locators::{KnownTexts, bulk_on_root};
 use offshoot_graph::{Expr, Graph, GraphId, Node, Op, Shape, WireId};
 pub use outcomes::{Derivations, Outcome, only_computes};
 pub use playlists::parted_playlists;

@@ -29,6 +29,44 @@ const LIBRARY: &str = r#"
     treatment save(files: Stream<File>, to: String) -> Block<Int> { files | under("new") | write_files(to) }
     treatment deep(data: Stream<Byte>, n: Int) -> Stream<Byte> { if n == 0 { data | work() } else { data | deep(n - 1) } }"#;
 
+const NAMED_AND_JOINED: &str = r#"read_files("{s3}/*") | each(photo => {
+    let done = sh("scale", files: photo.data | file("in"), keep: ["out"]) on pool(size: 4)
+    done.files | each(it => it.data) | file(photo.path)
+}) | write_files(s3)"#;
+
+#[test]
+fn the_steps_that_need_bodies_on_the_root_are_named() {
+    let cases: [(&str, &[&str]); 7] = [
+        (NAMED_AND_JOINED, &[]),
+        (r#"read("{s3}/a") | gzip() | write("{s3}/b")"#, &[]),
+        (r#"{ read("{s3}/a") | gzip() | write("{s3}/b") } on engine()"#, &[]),
+        (
+            r#"read("{s3}/a") | gunzip() | work() | write("{s3}/b")"#,
+            &["What `read` reads crosses the root, because of `gunzip`"],
+        ),
+        (
+            r#"read("{s3}/a") | work() | gzip() | write("{s3}/b")"#,
+            &["What `write` saves crosses the root, because of `gzip`"],
+        ),
+        (
+            "let made = work(bytes(\"a\"))\nmade | write(\"{s3}/a\")\nmade | stdout()",
+            &["What `write` saves crosses the root, because of `stdout`"],
+        ),
+        (
+            r#"read("{s3}/a") | exec(["cat"], cache: true) on engine() | write("{s3}/b")"#,
+            &[
+                "What `read` reads crosses the root, because of `exec`",
+                "What `write` saves crosses the root, because of `exec`",
+            ],
+        ),
+    ];
+    for (body, expected) in cases {
+        let source = format!("{LIBRARY}\ntreatment main(s3: String) {{\n{body}\n}}");
+        let program = build_with(&[("main.flow", source.as_bytes())], &real_registry()).unwrap();
+        assert_eq!(offshoot_lang::bulk_on_root(&program, &[Value::string("s3://bucket/folder")]), expected, "{body}");
+    }
+}
+
 #[test]
 fn bodies_are_fetched_late_and_staged_early() {
     let cases = [
@@ -75,6 +113,9 @@ fn bodies_are_fetched_late_and_staged_early() {
             "let made = sh(\"make\", keep: [\"a\"]) on engine()\nmade.files | write_files(s3)\nsh(\"true\", after: [made])",
             "[]",
         ),
+        // Steps around a hand-off that only name or join its bodies make no difference.
+        (NAMED_AND_JOINED, "{[_fetch {} _stage]}"),
+        (r#"read("{s3}/a") | file("a") | filter(f => f.size > 0) | tar() on engine() | write("o")"#, "filter []"),
         // One graph serves every level of a recursion, so it takes and gives bytes.
         (r#"read_files("{s3}/*") | take(1) | each(f => f.data | deep(2)) | write("{s3}/b")"#, "_fetch {([]/(/))}"),
     ];

@@ -1,5 +1,6 @@
 //! `offshoot status`: what a run has saved, and what it is doing.
 
+mod bulk;
 mod cache;
 mod json;
 mod path;
@@ -65,7 +66,7 @@ impl Phase {
     }
 }
 
-pub fn run(args: Args) -> Result {
+pub fn run(args: Args, treatments: crate::Treatments<'_>) -> Result {
     let state = &args.state;
     if let Some(id) = run_id(state) {
         return args.service.with_client(async |client| served::show(client, id, args.json).await);
@@ -112,6 +113,6 @@ pub fn run(args: Args) -> Result {
     crate::print(match args {
         Args { json: true, .. } => json::render(&report),
         Args { details: true, .. } => text::details(&report),
-        _ => text::render(&report, state),
+        _ => text::render(&report, state) + &bulk::render(state, treatments),
     })
 }

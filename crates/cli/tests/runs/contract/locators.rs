@@ -22,6 +22,12 @@ const SAVED_IN_A_CALL: &str = r#"
         read_files("{source}/*") | filter(f => f.path != "unwanted")
             | each(f => f.data | sh("COMMAND") on pool(size: 2) | file(f.path), width: 2) | save(out)
     }"#;
+const NAMED_AND_JOINED: &str = r#"treatment main(source: String, out: String) {
+    read_files("{source}/*") | filter(f => f.path != "unwanted") | each(f => {
+        let done = sh("COMMAND < in > out", files: f.data | file("in"), keep: ["out"]) on pool(size: 2)
+        done.files | each(it => it.data) | file("new/{f.path}")
+    }, width: 2) | write_files(out)
+}"#;
 const IN_PIECES: &str = r#"treatment main(source: String, out: String) {
     read("{source}/large") | chunks(6MiB) | each(piece => piece.data | sh("COMMAND") on pool(size: 2), width: 2)
         | write("{out}/new/large")
@@ -57,6 +63,16 @@ fn run_through(tap: &Tap, folder: &Folder, program: &str, words: &str) {
 }
 
 #[test]
+fn check_names_the_step_that_needs_objects_on_the_root() {
+    let folder = Folder::new();
+    folder.write("main.flow", IN_PIECES.replace("| chunks", "| gunzip() | chunks"));
+    let said = |words| String::from_utf8(folder.offshoot(&format!("check main.flow {words}")).stdout).unwrap();
+    let expected = "main.flow: What `read` reads crosses the root, because of `gunzip`\n";
+    assert_eq!(said("--bulk source=s3://a/b out=s3://a/c"), expected);
+    assert_eq!(said("--bulk source=b out=c") + &said(""), "");
+}
+
+#[test]
 #[ignore = "needs `weed`, from SeaweedFS, on PATH"]
 fn the_root_carries_no_large_body() {
     with_bucket(|| {
@@ -67,6 +83,7 @@ fn the_root_carries_no_large_body() {
             (IN_PIECES, "b", &inputs[1..2]),
             (&joined_away, "c", &inputs[1..2]),
             (SAVED_IN_A_CALL, "d", &inputs[..]),
+            (NAMED_AND_JOINED, "e", &inputs[..]),
         ] {
             let (tap, size) = (Tap::start(usize::MAX), inputs.iter().map(|(_, content)| content.len()).sum::<usize>());
             run_through(&tap, &folder, program, &words("short", out));

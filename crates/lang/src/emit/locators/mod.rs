@@ -6,6 +6,8 @@
 //!
 //! It depends only on the program and its arguments, so a resumed run has the same steps.
 
+mod detours;
+mod joining;
 mod known_text;
 mod mounting;
 mod reading;
@@ -15,6 +17,7 @@ mod wiring;
 mod writing;
 
 use super::local_paths::LocalPaths;
+pub use detours::bulk_on_root;
 pub use known_text::KnownTexts;
 use offshoot_graph::{GraphId, Program, Value};
 use wiring::Wiring;
@@ -22,6 +25,7 @@ use wiring::Wiring;
 pub fn introduce(program: &mut Program, entries: &[(GraphId, Vec<Option<Value>>)]) {
     let mut wiring = Wiring::new(&program.graphs, entries.iter().map(|(id, _)| *id));
     let texts = KnownTexts::find(&wiring.graphs, entries);
+    writing::clear_ways(&mut wiring, &texts);
     let is_staged = writing::stage_early(&mut wiring, &texts);
     // Staging gives graphs new variables.
     let texts = if is_staged { KnownTexts::find(&wiring.graphs, entries) } else { texts };

@@ -3,6 +3,7 @@
 use super::known_text::KnownTexts;
 use super::mounting::{expect_locators, mounter};
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
+use super::writing::has_cached;
 use crate::emit::local_paths::LocalPaths;
 use crate::emit::{runs_once, walk};
 use offshoot_graph::{CommandOption, Expr, Location, Op, Place, Value, WireId};
@@ -118,13 +119,50 @@ pub fn fetch_late(wiring: &mut Wiring, texts: &KnownTexts, local: &LocalPaths, s
     !located.is_empty()
 }
 
+/// Each source of objects on the root, with each step that needs its bytes there.
+pub fn openers_on_root(wiring: &Wiring, texts: &KnownTexts, snapshots: &[Step]) -> Vec<(Step, Step)> {
+    let (mut search, mut found) = (Search::new(wiring), Vec::new());
+    for source in wiring.calls_of(&["read", "read_files"]) {
+        let node = wiring.node(source);
+        let is_object = Location::is_object(texts.of(source.0, &node.args[0]).folder());
+        let counts = is_object && !snapshots.contains(&source) && !wiring.is_away(source);
+        let mut pending = Vec::from_iter(node.outputs.first().filter(|_| counts).map(|&wire| (source.0, wire)));
+        let mut seen = BTreeSet::new();
+        while let Some(wire) = pending.pop() {
+            for &reader in
+                wiring.readers(wire).iter().filter(|&&it| !search.leads_to_mount(wire, it, 0)).collect::<Vec<_>>()
+            {
+                let step = match reader {
+                    Reader::Node { node, .. } => Some((wire.0, node)),
+                    Reader::Output(_) => wiring.only_caller(wire.0),
+                };
+                match search.use_of(wire, reader, false) {
+                    Use::Passes { to, leaves: false, .. } => {
+                        pending.extend(to.into_iter().filter(|&it| seen.insert(it)))
+                    }
+                    Use::Passes { .. } => {
+                        found.extend(step.filter(|&it| has_cached(wiring, it)).map(|it| (source, it)))
+                    }
+                    Use::Opens => found.extend(step.map(|step| (source, step))),
+                    Use::Ignores => {}
+                }
+            }
+        }
+    }
+    found
+}
+
 fn is_fetched_for(fetched: &BTreeMap<Wire, Vec<Reader>>, wire: Wire, (_, node): Step, port: usize) -> bool {
     fetched.get(&wire).is_some_and(|readers| readers.contains(&Reader::Node { node, port }))
 }
 
 impl<'a> Search<'a> {
+    fn new(wiring: &'a Wiring) -> Self {
+        Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() }
+    }
+
     fn run(wiring: &'a Wiring, sources: &[(Wire, Origin)]) -> Findings {
-        let mut search = Self { wiring, mixers: BTreeSet::new(), needs: BTreeMap::new(), mounts: BTreeMap::new() };
+        let mut search = Self::new(wiring);
         loop {
             let mut findings = Findings::default();
             for (wire, origin) in sources {
@@ -247,9 +285,7 @@ impl<'a> Search<'a> {
             }
         }
         // Away from the root, files that it had yet to read couldn't be sent ahead.
-        let callers = std::iter::successors(self.wiring.only_caller(graph), |step| self.wiring.only_caller(step.0));
-        let is_away = callers.take(DISTANCE_MAX).any(|step| is_hand_off(self.wiring.node(step)));
-        has_command && !is_away && *width != Expr::Const(Value::Int(1))
+        has_command && !self.wiring.is_away((graph, node)) && *width != Expr::Const(Value::Int(1))
     }
 
     /// Whether the locators of objects can get from this reader to a command's `mounted`.
@@ -276,9 +312,6 @@ impl<'a> Search<'a> {
                 // The body of an `each` over values has no wire for its item.
                 let inside = |body: usize| (body, wiring.graphs[body].inputs - (node.inputs.len() - port) as WireId);
                 wiring.own_bodies(step).map_or(Use::Opens, |bodies| passes(bodies.into_iter().map(inside).collect()))
-            }
-            _ if builtin_name(node) == "file" && !self.is_measured((step.0, node.outputs[0])) => {
-                passes(vec![(step.0, node.outputs[0])])
             }
             _ => self.use_of(wire, reader, false),
         }
@@ -342,6 +375,7 @@ impl<'a> Search<'a> {
             }
             // It fills holes in, which only local files have.
             (.., Some(Hidden::Content)) if !is_local => passes(onward()),
+            (_, "file", _) if !is_local && !self.is_measured((step.0, node.outputs[0])) => passes(onward()),
             _ => Use::Opens,
         }
     }

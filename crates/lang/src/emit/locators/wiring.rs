@@ -117,6 +117,29 @@ impl Wiring {
         if let Callers::One(step) = self.callers[graph] { Some(step) } else { None }
     }
 
+    /// The step, and those that it is inside, as far as each has one caller.
+    pub fn steps_around(&self, step: Step) -> impl Iterator<Item = Step> {
+        std::iter::successors(Some(step), |step| self.only_caller(step.0)).take(DISTANCE_MAX)
+    }
+
+    /// Whether it is known to be inside a hand-off.
+    pub fn is_away(&self, step: Step) -> bool {
+        self.steps_around(step).skip(1).any(|step| is_hand_off(self.node(step)))
+    }
+
+    /// Has one of a graph's results pass through this step, which becomes its last.
+    pub fn append_to_output(&mut self, id: usize, port: usize, node: Node, shape: Shape) {
+        let graph = &mut self.graphs[id];
+        let (old, new) = (graph.outputs[port], graph.wires.len() as WireId);
+        for body in walk::bodies(&node.op) {
+            self.callers[body as usize] = Callers::One((id, graph.nodes.len()));
+        }
+        graph.wires.push(shape);
+        graph.outputs[port] = new;
+        graph.nodes.push(Node { inputs: vec![old], outputs: vec![new], ..node });
+        self.readers[id] = readers_of(graph);
+    }
+
     /// A step's bodies, unless one has another caller too.
     pub fn own_bodies(&self, step: Step) -> Option<Vec<usize>> {
         let bodies = walk::bodies(&self.node(step).op).into_iter().map(|body| body as usize);

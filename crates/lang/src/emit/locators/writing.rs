@@ -7,11 +7,12 @@
 //! The results that an `each` joins for `write` have no keys of their own, and are staged as *pieces*. A tree's file may end
 //! before its sink knows that it will appear, so it has none.
 
+use super::joining::join_in_hand_off;
 use super::known_text::KnownTexts;
 use super::wiring::{DISTANCE_MAX, Reader, Step, Wire, Wiring, builtin_name, is_hand_off};
 use crate::emit::file_forms::may_retain;
 use crate::emit::walk;
-use offshoot_graph::{BinaryOp, Expr, Location, Op, Value};
+use offshoot_graph::{BinaryOp, Expr, Location, Op, Shape, Type, Value};
 use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,27 +45,77 @@ enum Change {
     Stage { reading: Reading, route: Expr, is_away: bool, is_piece: bool },
 }
 
-/// Says whether it changed anything.
-pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
-    let mut changes = BTreeMap::new();
-    for sink in wiring.calls_of(&["write", "write_files"]) {
+/// For each sink on object storage, what [`follow`] finds.
+fn ways<'a>(wiring: &'a Wiring, texts: &'a KnownTexts) -> impl Iterator<Item = (Step, Result<Vec<Change>, Reading>)> {
+    wiring.calls_of(&["write", "write_files"]).into_iter().filter_map(|sink| {
         let url = &wiring.node(sink).args[0];
-        if Location::is_object(texts.of(sink.0, url).folder()) && !may_retain(wiring.node(sink)) {
-            let route = Expr::List(vec![url.clone()]);
-            let may_join = builtin_name(wiring.node(sink)) == "write";
+        (Location::is_object(texts.of(sink.0, url).folder()) && !may_retain(wiring.node(sink))).then(|| {
             let way = Way {
-                route,
+                route: Expr::List(vec![url.clone()]),
                 outer_routes: Vec::new(),
                 distance: 0,
                 is_in_item: false,
                 is_away: false,
-                may_join,
+                may_join: builtin_name(wiring.node(sink)) == "write",
                 is_piece: false,
             };
-            let input = (sink.0, Reader::Node { node: sink.1, port: 0 });
-            changes.extend(follow(wiring, texts, input, way).map(|found| (sink, found)));
-        }
+            (sink, follow(wiring, texts, (sink.0, Reader::Node { node: sink.1, port: 0 }), way))
+        })
+    })
+}
+
+/// Moves the steps that stand in a sink's way, where the hand-off before them can as well run them.
+pub fn clear_ways(wiring: &mut Wiring, texts: &KnownTexts) {
+    for (_, step) in obstacles(wiring, texts) {
+        join_in_hand_off(wiring, step);
     }
+}
+
+/// The sinks on object storage that get the bytes of a hand-off's results, each with a step that is to blame.
+pub fn obstacles(wiring: &Wiring, texts: &KnownTexts) -> Vec<(Step, Step)> {
+    let blamed = |way: Result<Vec<Change>, Reading>| match way {
+        Ok(changes) => changes.into_iter().find_map(|change| match change {
+            Change::Pass(step, _) => Some(step).filter(|&it| is_hand_off(wiring.node(it)) && has_cached(wiring, it)),
+            Change::Stage { .. } => None,
+        }),
+        Err((graph, reader)) => {
+            let wire = Some(wiring.wire_of(graph, reader)).filter(|&wire| comes_from_hand_off(wiring, wire))?;
+            let second = wiring.readers(wire).iter().find_map(|&other| match other {
+                Reader::Node { node, .. } if other != reader => Some((graph, node)),
+                _ => None,
+            });
+            second.or(wiring.producer(wire).map(|(step, _)| step)).or(wiring.only_caller(graph))
+        }
+    };
+    ways(wiring, texts).filter_map(|(sink, way)| Some((sink, blamed(way)?))).collect()
+}
+
+/// Whether a hand-off is upstream, by way of streams of bytes or files.
+fn comes_from_hand_off(wiring: &Wiring, wire: Wire) -> bool {
+    let (mut seen, mut pending) = (BTreeSet::new(), vec![wire]);
+    while let Some(wire) = pending.pop() {
+        let producer = wiring.producer(wire).map(|(step, _)| step);
+        let Some(step) = producer.or(wiring.only_caller(wire.0)) else { continue };
+        let (node, is_away) = (wiring.node(step), |step| is_hand_off(wiring.node(step)));
+        let mut bodies = walk::bodies(&node.op).into_iter();
+        if producer.is_some() && (is_away(step) || bodies.any(|body| has_step(wiring, body as usize, is_away))) {
+            return true;
+        }
+        let is_bulk = |&it: &Wire| wiring.is_files(it) || *wiring.shape(it) == Shape::Stream(Type::Byte);
+        pending.extend(node.inputs.iter().map(|&it| (step.0, it)).filter(|it| is_bulk(it) && seen.insert(*it)));
+    }
+    false
+}
+
+/// Whether it holds a command whose inputs and results the root needs for the cache.
+pub fn has_cached(wiring: &Wiring, step: Step) -> bool {
+    let is_cached = |step| matches!(&wiring.node(step).op, Op::Command(command) if command.is_cached());
+    walk::bodies(&wiring.node(step).op).into_iter().any(|body| has_step(wiring, body as usize, is_cached))
+}
+
+/// Says whether it changed anything.
+pub fn stage_early(wiring: &mut Wiring, texts: &KnownTexts) -> bool {
+    let changes = BTreeMap::from_iter(ways(wiring, texts).filter_map(|(sink, way)| Some((sink, way.ok()?))));
     let (is_changed, mut routes) = (!changes.is_empty(), Vec::new());
     for (sink, changes) in changes {
         wiring.node_mut(sink).args.insert(1, flag(true));
@@ -108,20 +159,21 @@ fn make_room(expr: &mut Expr) {
     walk::rename(expr, &mut |variable| if variable == GIVEN_ROUTE { 0 } else { variable + 1 });
 }
 
-/// What it takes for the bodies that reach this reader to come as locators. `None` if no hand-off is upstream, with only
-/// steps that pass whole bodies on between.
-fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -> Option<Vec<Change>> {
+/// What it takes for the bodies that reach this reader to come as locators. That needs a hand-off upstream, with only
+/// steps that pass whole bodies on between. The error is the reader at which the way ends.
+fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -> Result<Vec<Change>, Reading> {
     let is_known = |graph: usize, route: &Expr| {
         walk::variables(route).into_iter().all(|variable| variable == GIVEN_ROUTE || variable < texts.variables(graph))
     };
-    let (feeders, step) = feeders(wiring, reading).filter(|_| way.distance < DISTANCE_MAX)?;
-    is_known(reading.0, &way.route).then_some(())?;
+    let (feeders, step) = feeders(wiring, reading).filter(|_| way.distance < DISTANCE_MAX).ok_or(reading)?;
+    is_known(reading.0, &way.route).then_some(()).ok_or(reading)?;
     let (node, mut changes) = (wiring.node(step), Vec::new());
     let mut enters = false;
     if step.0 != reading.0 {
         let mut terms_left = ROUTE_TERMS_MAX;
         let outer = way.outer_routes.pop();
-        write_out(&mut way.route, &node.args, &wiring.graphs[reading.0].values, outer.as_ref(), &mut terms_left)?;
+        write_out(&mut way.route, &node.args, &wiring.graphs[reading.0].values, outer.as_ref(), &mut terms_left)
+            .ok_or(reading)?;
     } else if let Op::Builtin { name, .. } = &node.op {
         let text = |text: &str| Expr::Const(Value::string(text));
         let renaming = match &name[..] {
@@ -137,22 +189,23 @@ fn follow(wiring: &Wiring, texts: &KnownTexts, reading: Reading, mut way: Way) -
         // `_stage` can't carry on in the middle of a body. Nor can a command, and an item is short.
         enters = is_hand_off(node) && (way.is_in_item || has_command(wiring, feeders[0].0));
         way.is_piece |= matches!(node.op, Op::Each { .. }) && !wiring.is_files(wiring.wire_of(reading.0, reading.1));
-        (way.may_join || !way.is_piece).then_some(())?;
+        (way.may_join || !way.is_piece).then_some(()).ok_or(reading)?;
         way.is_in_item |= matches!(node.op, Op::Each { .. });
         way.is_away |= enters;
         changes.push(Change::Pass(step, way.route.clone()));
         way.outer_routes.push(std::mem::replace(&mut way.route, Expr::Var(GIVEN_ROUTE)));
     }
-    is_known(feeders[0].0, &way.route).then_some(())?;
+    is_known(feeders[0].0, &way.route).then_some(()).ok_or(reading)?;
     way.distance += 1;
     let further: Vec<_> = feeders.iter().map(|&feeder| follow(wiring, texts, feeder, way.clone())).collect();
-    (enters || further.iter().any(Option::is_some)).then(|| {
-        let here = |reading| {
-            vec![Change::Stage { reading, route: way.route.clone(), is_away: way.is_away, is_piece: way.is_piece }]
-        };
-        changes.extend(further.into_iter().zip(feeders).flat_map(|(further, it)| further.unwrap_or_else(|| here(it))));
-        changes
-    })
+    if let Some(&Err(end)) = further.first().filter(|_| !enters && further.iter().all(Result::is_err)) {
+        return Err(end);
+    }
+    let here = |reading| {
+        vec![Change::Stage { reading, route: way.route.clone(), is_away: way.is_away, is_piece: way.is_piece }]
+    };
+    changes.extend(further.into_iter().zip(feeders).flat_map(|(further, it)| further.unwrap_or_else(|_| here(it))));
+    Ok(changes)
 }
 
 /// Turns an expression over a graph's variables into one over those of its caller, which gives it `args` and `route`.
