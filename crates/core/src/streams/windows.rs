@@ -92,7 +92,17 @@ impl Streams {
             Mode::Stopped => stream.nondeterministic && reader.check != Check::Good,
         };
         let readers = stream.readers.iter().map(|&reader| (reader, &self.readers[reader]));
-        readers.filter(|(_, reader)| pins(reader)).min_by_key(|(_, reader)| reader.needs_from())
+        let mut hindmost: Option<(_, &Reader)> = None;
+        for (id, reader) in readers.filter(|(_, reader)| pins(reader)) {
+            if hindmost.is_none_or(|(_, other)| reader.needs_from() < other.needs_from()) {
+                hindmost = Some((id, reader));
+            }
+            // Thousands of items that have yet to begin may follow.
+            if reader.needs_from() == 0 {
+                break;
+            }
+        }
+        hindmost
     }
 
     /// The lowest offset that some reader still needs.
