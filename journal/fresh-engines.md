@@ -31,3 +31,23 @@ its items in order. With that order, and no cost but the link and the command, t
 
 None was kept. The best gains 5%, and gives up what protects slow and crowded links. To come near 1.10, `each` would have to start its largest item first,
 and still give results in order. That wasn't built.
+
+## The order isn't the limit
+
+That last guess was tried in the program itself, on 32 idle cores without LTO. Each figure is a fresh draw, and the ratio of the medians of three runs in turn with the plain program.
+
+| The largest first, by | Time ÷ the plain program's | Engine-seconds ÷ its |
+|---|---|---|
+| `weight: asset => asset.size` | 1.06, 0.97, 1.02 | 1.31, 1.25, 1.20 |
+| `sort_by(f => -f.size)`, where one fetch reads ahead of the `each` | 1.03, 1.00, 1.05 | 1.20, 1.17, 1.24 |
+
+So neither the order nor a fetch that waits for its engine is the cause.
+
+**The profile.** About 10 of the 32 cores are in use. Of the samples in Offshoot and its commands, the runtime's threads have 26%, main threads 24%, bulk connections 19%, `openssl` 14% (with the runs that make the right answer),
+workers 12% and leases 4%. No function has over 4%: BLAKE3 has 3%, and so has AES. So no faster function would show.
+
+**The roofline.** The root's link needs 192 ms for all 240 MB, and the large asset 64 ms of that. It ends in 256 ms only if it has the link to itself at first. On a fast link items take no turns, so it
+shares the link with 15 others whenever it starts, and should arrive with the last of them. Its command and its way back then follow, alone. That fits both rows, but wasn't traced.
+
+**What stands in the way.** The most urgent item would need priority on the root's link, across connections. Even then its own 311 ms are 1.21 of the floor. That wasn't built.
+On the same machine `job-build-fast` took 1.39 to 1.48 of its floor, with 6 to 8 cores in use. The other `-fast` jobs weren't run.

@@ -35,8 +35,9 @@ than the lost item, so its input is retained while it lives. The count of items 
 | The catalogue, and fewer checkpoints | 2,000 × 800, files of 100 KB | 87.6 | 1.5 |
 | | 8,000 × 3,200, files of 300 KB | Not run | 7.3 |
 | Retaining the input, so that barriers are passed on any stream | Looks at readers for each of 200 filters, in the simulator | 42,600 | 4,700 |
-SECOND
-The first two weren't measured apart: without either, each pair still has a step. A third run, of 1,600 × 800, had the catalogue but stopped at every barrier, and took 7.3 s, or 5.7 µs a pair.
+| With a `weight`, all 3,200 packs are held and have readers. The search for the hindmost reader stops at one that needs the start | 8,000 × 3,200, with less load after | 10.8 | 6.7 |
+
+The catalogue gains about ten times by itself: another program, of 1,600 × 800, had it but stopped at every barrier, and took 7.3 s, or 5.7 µs a pair.
 
 **A wrong guess.** At first barriers were passed only on a stream that was retained anyway, as the main job's is. The first other program tried, whose packs read through an inner `each`, had its product back.
 

@@ -69,6 +69,9 @@ reads its own. The `each` then sees the whole listing.
 3.8 to 4.2 (*Start and end the fetch of a local file on the engine's own thread*, reverted). The profile is flat: it is two more nodes and their checkpoints. A worker's items, which are the
 briefest, get their files as before. To spare other small files, an `each` would need two bodies, with and without the fetch.
 
+Measured again on idle cores, three runs in turn without LTO, the root took 3.9 to 4.2 CPU-seconds against 0.4.0's 3.0, 3.1 and 4.05: 0.3 ms more for a file, with all that has changed since. Two bodies don't mend it
+as the planner is. An `if` around the fetch is itself two nodes, and one around the whole body would give its halves separate pools.
+
 On 32 idle cores that run took 2.25, 2.26 and 2.33 s against 2.21, 2.21 and 2.25.
 
 **It failed for fresh engines.** The guess was that `job-assets-fast` would gain most, since its large asset could start first. Three runs in turn on idle cores, for each of two draws,

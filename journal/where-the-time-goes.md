@@ -40,7 +40,7 @@ phase the cores were idle for 54 to 68%. Saving took 2 to 7 s after the last com
 |---|---|---|
 | Spare copies | Each command gave under 5 MB for a second of work, so each was worth [settling](settling.md). With 80 engines, the root took in 11 GB a run and sent 6 back out, since readers then fetch from it. Copies went on after their readers had finished | The rate is shared among the engines. The root now takes in only the outputs |
 | Every pack's `filter` runs on the root, over every reference of every file | No command ran for 13 s between the phases, with the root's one thread full. It took 22 s in a run of 46 s whose commands did next to nothing | A dropped file is passed in one step, with no checkpoints inside it |
-| The same, for each pair of a file and a pack | The run of 11,200 commands has 25 million pairs. Builds ended at 90 a second, and later at 10, where 350 were possible | Not done. The files should be dealt out by their key, once |
+| The same, for each pair of a file and a pack | The run of 11,200 commands has 25 million pairs. Builds ended at 90 a second, and later at 10, where 350 were possible | Files are [dealt out by their key](many-filters.md) |
 | An item of a lost engine waits for that engine to wake | 20 s beside 70 idle engines, since on a full fleet no new engine comes to end the wait | It [no longer waits](results-that-outlive.md) |
 | A pack's files are fetched only once it has its slot, and only after the last build | The rest of "waiting for files" | Not done |
 
@@ -104,7 +104,7 @@ The root carried only the outputs. But these machines were faster, so it is 2.9 
 | A loss | The lease takes 8 to 10 s, and a lost build then takes up to 18 s again. Two more builds began only 12 and 16 s after the loss was known, which wasn't traced | Trace those. Start a second attempt when a host falls silent |
 | The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build. That is about 50 s, for a limit of 35 | The program can't say which builds a pack needs, except as a linked `each` |
 | A first run's order | The tail of the builds is 15 s, against 2 | `weight`, where the user knows |
-| Many small items | 60 µs on the root for each pair of a file and a `filter`, a third of it in storing checkpoints. The run of 11,200 commands wasn't repeated | Deal files out by their key |
+| Many small items | About 0.6 ms on the root for each command, [whatever the number of filters](many-filters.md) | |
 
 ## The third table
 
