@@ -39,15 +39,17 @@ and approvers apply unchanged. The origin is compared with `--public-url`, since
 ## With a million runs
 
 `bench/scale/views.py`: a week of runs in 211 pipelines and 40 teams, a third of them in one pipeline, each with 12 steps, 16 shards and two kinds of engine. 1,000 are queued, and there
-is one idle host. A debug build on 32 cores with a load of 90 to 210. Milliseconds, as the median and the worst of 11.
+is one idle host. A debug build on 32 cores with a load of 90 to 140. Milliseconds, as the median and the worst of 11.
 
 | Request | SQLite | PostgreSQL |
 |---|---|---|
-| Hosts | 8, 25 | 9, 29 |
-| History, 30 runs | 4, 18 | 115, 223 |
-| History, 200 runs | 18, 42 | 156, 388 |
-| Usage, all | 10, 19 | 20, 72 |
-| Usage, the last day | 27, 54 | 35, 71 |
-| Usage, nearly a day and an hour at each edge | 47, 67 | 92, 114 |
+| Hosts | 8, 25 | 11, 19 |
+| History, 30 runs | 4, 18 | 6, 9 |
+| History, 200 runs | 18, 42 | 23, 30 |
+| Usage, all | 10, 19 | 9, 15 |
+| Usage, the last day | 27, 54 | 22, 24 |
+| Usage, nearly a day and an hour at each edge | 47, 67 | 82, 93 |
+
+With one query for each run's row, PostgreSQL's histories took 115, 223 and 156, 388, at a load of 210. They are now fetched 64 at a time. SQLite's figures are from before that.
 
 Usage grows with its answer, so runs that each have another name make it slow.

@@ -102,6 +102,26 @@ fn usage_agrees_with_the_replicas_metrics_through_a_take_over_and_a_resume() {
 }
 
 #[test]
+#[ignore = "needs `weed` on PATH"]
+fn a_service_that_takes_over_a_state_counts_none_of_its_earlier_endings() {
+    crate::object_storage::seaweed::with_bucket(|| {
+        let (first, heir) = (Service::new(&["--state=s3://test/counted-once"]), Service::new(&[]));
+        let id = begin(&first);
+        first.write("a.fail", "");
+        first.release("a");
+        let state = first.expect(&id, "failed")["state"].clone();
+        expect_agreement(&[&first], &id);
+        std::fs::remove_file(first.path("a.fail")).unwrap();
+        let taken = answer(heir.request(Method::POST, "/v1/take-overs").json(&json!({ "state": state })), 201);
+        let id = taken["id"].as_str().unwrap();
+        heir.expect(id, "succeeded");
+        let added = events(&heir, id, "run_finished").last().unwrap()["added_engine_seconds"].as_f64().unwrap();
+        let counted = eventually("the metric", || Some(metric(&heir)).filter(|seconds| *seconds > 0.0));
+        assert!((counted - added).abs() < 1e-6 && (sum(&usage(&heir, "")) - added).abs() < 1e-6, "{counted} {added}");
+    });
+}
+
+#[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn history_and_usage_move_with_their_queue() {
     with_shared(|shared| {
