@@ -97,15 +97,36 @@ kill, 3 of 4 runs of 3291e3fe were unfinished after 45 s, and 3 of 3 now take 18
 
 The root carried only the outputs. But these machines were faster, so it is 2.9 times the limit, as it was at first. 92 attempts were thrown away, which includes packs that had only waited for their files.
 
+## The third table, at dce1fdca
+
+The filters [no longer cost the root a step for each pair](many-filters.md). Does the run of 11,200 commands now finish near its limit, and what holds it back next?
+These machines were slower than the last: the same 560 commands took 46 s of each core, and not 32 to 37. So compare the ratios.
+
+| Run | Time, limit | Ratio | Phase | Half, 90%, all done | Computing | Starting, or waiting for files | Thrown away | Taking in output | Between items | Nothing to do |
+|---|---|---:|---|---|---:|---:|---:|---:|---:|---:|
+| 11,200 commands, first run | 52, 35 | 1.51 | Build | 31, 31, 31 | 72% | 15% | | 8% | 6% | |
+| | | | Pack | 50, 50, 51 | 48% | 41% | | 5% | 5% | 2% |
+| The same, a host cut off at 22 s | Stopped at 170, with no pack done | | | | | | | | | |
+| 560 commands, first run | 93, 46 | 2.01 | Build | 45, 55, 60 | 65% | 33% | | 2% | 1% | |
+| | | | Pack | 77, 87, 90 | 32% | 44% | | 1% | | 23% |
+| Second | 67, 45 | 1.48 | Build | 37, 38, 39 | 93% | 1% | | 3% | 4% | |
+| | | | Pack | 56, 60, 64 | 55% | 16% | | 1% | 10% | 18% |
+| Third, a host cut off at 23 s | 86, 47 | 1.84 | Build | 44, 50, 51 | 80% | 8% | 3% | 3% | 6% | |
+| | | | Pack | 68, 81, 84 | 35% | 20% | | 1% | 6% | 37% |
+
+**The small commands have no tail,** and the root's thread was a sixth busy. Their builds fill the hosts' cores (6% idle). Their packs wait in their slots for files: the hosts
+sent up to 61 MB/s, engines and tunnels took 19% of the cores, and 19% were idle. Saving took 2 to 3 s in each run. The last of the 560 had 4 to 7 times the typical work, or had been lost.
+The loss threw away only 8 attempts, against 92 in the second table. It came earlier in the builds this time, before any pack had a slot, so that is no gain of the code.
+
+**The limit is a loss among many items.** All 8,000 builds began again, one at a time, which would have taken some 40 minutes. Two faults add up:
+[the `each` had dropped its oldest records](bugs/wide-each-reruns-after-a-loss.md), and [the packs kept the slots](bugs/early-readers-starve-their-makers.md).
+
 ## What stands in the way
 
 | Gap | Measurement | Idea |
 |---|---|---|
-| A loss | The lease takes 8 to 10 s, and a lost build then takes up to 18 s again. Two more builds began only 12 and 16 s after the loss was known, which wasn't traced | Trace those. Start a second attempt when a host falls silent |
-| The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build. That is about 50 s, for a limit of 35 | The program can't say which builds a pack needs, except as a linked `each` |
+| A loss among thousands of items | On one machine, one kill among 8,000 builds had started 3,067 again after 25 s, and was going on. With `--memory 2GiB` it was 336, and among 2,000 builds 89 | Keep lineage on disk |
+| Any loss | The lease takes 8 to 10 s, and a lost build then takes up to 21 s again | Start a second attempt when a host falls silent |
+| The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build | The program can't say which builds a pack needs, except as a linked `each` |
 | A first run's order | The tail of the builds is 15 s, against 2 | `weight`, where the user knows |
-| Many small items | About 0.6 ms on the root for each command, [whatever the number of filters](many-filters.md) | |
-
-## The third table
-
-The filters no longer cost the root a step for each pair. Does the run of 11,200 commands now finish near its limit on 80 engines, and what holds it back next?
+| Files are fetched only once a pack has its slot | 41% of the slots' time in the small packs | Fetch the next item's files while this one computes |
