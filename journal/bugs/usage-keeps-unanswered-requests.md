@@ -1,0 +1,10 @@
+# usage-keeps-unanswered-requests
+
+Status: open
+Part: 3
+Summary: If a run ends with no engine after its orchestrator was away, `/v1/usage` keeps the seconds that its requests waited, although `run_finished` has 0.
+
+- **Found by** a model, in a promise check, in 2 of about 240 runs: 4.05 and 2.22 s. Both were cancelled before their first engine.
+- **To see it.** Submit a run just as the service with its local orchestrator is killed, and cancel it once that is back, while other runs have every place.
+- **Likely cause.** `engine_time` counts a request until the orchestrator says that it is queued, so the figure can fall. A `run_finished` with no engines has no `kinds`,
+  so those of the last `engine_time` stand.
