@@ -27,3 +27,43 @@ Each passed with only this change.
 
 - `backlog-starves-other-team`, `key-shared-across-teams` and `neighbour-fills-disk-ends-run` need `--teams-trust-each-other`.
 - `give-back-overlaps-frozen-engine` needs `> /dev/null` on its background loop, which otherwise holds a `stdout` that is read.
+
+## For slow machines, since `643b0154`
+
+A model that hadn't written the changes checked each. The reasons for them are in [slow-machines](slow-machines.md).
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| The patience of `runs` | **Weaker:** a run that computes up to ten times as long passes. A hang or a spin still fails. | A sleeping root failed after 242 s, since the test's own `status` calls count as work, and a spinning one after 1,201 s. A spin in many tests ends only at the job's hour, so the gate may be cut off before it names them. |
+| `no_hang` in the history check | Weaker in the same way. Its side runs get a flat 900 s, in place of 90. | A sleeping root broke `no_hang` after 20 s in 3 seeds, and other checks in 4. An eighth, in a side run, was stopped by hand after 600 s. |
+| `short_stops_of_every_engine…` | As strict | It failed 4 of 4 runs without vouches, and passed with them. |
+| `writes_and_syncs_slower…` | Stricter | Both forms fail with a sync under the lock of leases, in a root or in a child. Only the new one fails if renewals wait for a spool's write. |
+| `tree_uses_80_engines`, now two | As strict about the pools' sizes. Nothing checks now that they fill under mere load, or keep busy engines with the default `idle`. | Pools that are one short, and pools that pass their size, fail `…if_its_leaves_are_slow`. |
+| `saved_items_*`, in memory | As strict for these plants. No slow sync holds items up in them now. | A leak of 3 KiB an item fails the larger one. Two other plants [pass, also on a disk](bugs/saved-items-tests-miss-their-subject.md). |
+| `faults::system_calls` | Slightly weaker: an engine may take 60 s to come, in place of 5. Outputs and causes are checked as before. | Reading |
+| `a_storm_fed_by_one_big_stream…` | As strict. The producer has longer to run ahead. | Reading |
+| `a_duplicate_overtakes_a_straggler…` | As strict. Only a duplicate ends it. | Reading |
+| Commands' timeouts and leftovers | As strict. The waits that must not count are still three timeouts long. | Reading |
+| `a_script_is_strict…` | As strict for scripts. A daemon that keeps its pipe is left to the unit tests of `leftovers.rs`. | Reading |
+| Snapshots and kept objects, with `--grace 1h` | As strict about what is stored. An engine that sat out its grace would now fail them. | Reading |
+| The cases' set-ups of 150 s, and limit of 900 s | As strict. No verdict was found that rests on the old limits. | A search for times between the old and the new |
+
+## Between `3291e3fe` and `643b0154`
+
+| Change | Verdict |
+|---|---|
+| `cff72747`: only some simulated roots park | No loss: with every root allowed to, none of 2,000 plain seeds parked. The gate's 200 with `--crowds` park 30 times, which is thin. Parking with unsaved work failed none of them, and 8 of 2,000. So `.ci/full` now has 10,000. |
+| The pinned digest in `basis.rs` | It can't touch a run of 0.4.0. Only commands with checkpoints have a basis, and such a stored run is refused by name, unchanged, and then finished by 0.4.0. |
+| `1d576965`: redone work is bounded only with ample memory | It narrows a check that was 7 minutes old, and the manual said so. It is wider than needed: the bound also held in seeds 0 to 1,999 with little memory included. The gate's seeds spare 576 commands, where 200 are asked for. |
+| The page's tests | As strict, by reading. They confirm each cancel, and two assertions are new. |
+
+## Fixes that had no second tester
+
+On an optimised build of `d3506f69`, with MinIO and PostgreSQL.
+
+| Fix | Result |
+|---|---|
+| `47c7a262`, a root's own commands | Held in 4 of 4 runs whose host was cut off, 2 of them with the root frozen too. The gaps were 5.7 to 7.8 s. A run with no engine [overlapped, as is known](bugs/replaced-roots-command-overlaps.md). |
+| `dc8195f7`, a fence behind a save | Held for late answers. [**Broken** if none comes.](bugs/removed-save-hides-fence.md) |
+| Steady hosts | Roots filled the steady host first. Engines did until it had one for each core, and then went to the idle spot host, though it had places left. `prefer` and `tags` were followed. |
+| A stored chain on a named pool | Chains of 4 and 6 were refused by name, with the state unchanged, and 0.4.0 finished them. One of 3 resumed rightly. So did 4 and 6 dependent steps that are no chain, as `{ sh(…) \| text() } on p`. |
