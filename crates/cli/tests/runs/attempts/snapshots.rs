@@ -7,6 +7,8 @@ use offshoot_os::{file_identity, set_modified};
 const SURVEY: &str = r"(find * -printf '%p %y %T@ %l\n' | sort; find * -type f | sort | xargs cat) | sha256sum";
 const OPTIONS: [&str; 2] = ["files", "shared"];
 const SCRATCH: &str = "--scratch host";
+/// An engine stores a shared tree as it ends, if the disk has synced that within the grace period.
+const KEEPING: &str = "--scratch host --grace 1h";
 
 fn project() -> Folder {
     let folder = Folder::new();
@@ -39,7 +41,7 @@ fn a_later_run_gets_the_kept_files_and_every_change() {
         let folder = project();
         let body = shards(option, &format!("./tool; {SURVEY}; mv 3 4/moved; echo x > 5/made"), 1, "engine()");
         let run = || {
-            assert_eq!(folder.start_body(&body, SCRATCH).succeeds().text(), in_app(&folder, SURVEY));
+            assert_eq!(folder.start_body(&body, KEEPING).succeeds().text(), in_app(&folder, SURVEY));
             in_app(&folder, "stat -c '%i %w' ../host/osb1-*/tree-*/files/5/f50")
         };
         let birth = run();
@@ -90,7 +92,7 @@ fn items_side_by_side_get_whole_trees_with_or_without_a_store() {
     {
         let (folder, body) =
             (project(), shards(option, &format!("{SURVEY}; rm -rf large 8"), 8, "pool(size: 3, slots: 2)"));
-        let ended = folder.start_body(&body, &format!("{SCRATCH} {flags}")).succeeds();
+        let ended = folder.start_body(&body, &format!("{KEEPING} {flags}")).succeeds();
         assert_eq!(ended.text(), in_app(&folder, SURVEY).repeat(8));
         assert_eq!(trees(&folder) == 0, flags == "--no-cache", "{option} {flags}");
     }
