@@ -24,11 +24,19 @@ limits are guesses. The history check, whose leases are 1 to 2 s, runs alone. Wh
 | `a_script_is_strict_and_has_no_pipe…` | Its control's daemon kept its pipe, so it was a reader if the guard looked before its `setsid`. With `</dev/null` [the product had the same race](bugs/slow-daemon-taken-for-reader.md). | The product is fixed, and the control has `</dev/null`. |
 | `short_stops_of_every_engine…` | By arithmetic, since its message was lost: an ask's interval, four stops and the root's 16th come to 3.75 s of a lease of 4 s. | All its times are six times as long. 0.4.0, whose root grants nothing to deep engines, still fails it. |
 | `a_duplicate_overtakes_a_straggler…` | The duplicate's command could start before the first attempt's, and swap their logs: 1 run of 120 on two cores. | Too few items end for any to look slow, until the first attempt has started. |
-| `items_side_by_side_get_whole_trees…` | An engine stores a shared tree as it ends, after a sync, and is killed after the grace period. That only costs a later run time. | It and `a_later_run_gets_the_kept_files…` have a long grace. With flushes of 200 ms, at least 4 of 6 failed before, and none now. |
+| `items_side_by_side_get_whole_trees…` | An engine stores a shared tree as it ends, after a sync, and is killed after the grace period. That only costs a later run time. | It, `a_later_run_gets_the_kept_files…` and the tests of `kept_objects`, one of which also failed, have a long grace. With flushes of 200 ms, at least 4 of 6 failed before, and none now. |
 | `no_hang`, with `--upgrade` | Not reproduced, in 80 runs at a third of the speed. Reading found three causes: a new SeaweedFS holds up its second put for 13 s of the 20, the observer reads no events while it waits for that store, and the limits counted time at work. | It makes two puts first, and reads the events before a verdict. Time at work counts a tenth. A planted sleep is still found after 20 s, and a planted spin after 68 s. |
 | Any run's end | [A second for each stuck cgroup](bugs/stuck-cgroup-delays-every-run.md), which a neighbour in another namespace may leave. | Fixed. |
 
 Some limits were raised before they had failed: a timeout and a grace of 1 s in the tests of `commands`, and the cases' waits for their set-ups.
+
+## Runs
+
+| Jobs | Machine | Failed |
+|---|---|---|
+| `tests`, `replicas`, `memory` and `meaning`, with the old pool | 19% stolen | None |
+| The ignored tests, cases, upgrades and history, with the new pool | 10% stolen | None of 759 |
+| `runs` and `service` | `.ci/slow/run` at half speed, with 1,000 operations a second and flushes of 10 ms | 2 of 1,184, for the shared tree |
 
 ## Wrong guesses
 

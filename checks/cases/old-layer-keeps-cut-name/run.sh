@@ -5,7 +5,7 @@ set -u
 O=${OFFSHOOT:?}; W=$(mktemp -d); chmod 755 "$W"; cd "$W" || exit 2; export OFFSHOOT_SCRATCH=$W/scratch; PIDS=
 trap '{ kill -9 $PIDS; wait; } 2>/dev/null; cd /; rm -rf "$W"' EXIT
 bg() { "$@" & LAST=$!; PIDS="$PIDS $LAST"; }
-until_() { for _ in $(seq 200); do eval "$1" >/dev/null 2>&1 && return; sleep .1; done; echo "timed out: $1"; exit 2; }
+until_() { for _ in $(seq 1500); do eval "$1" >/dev/null 2>&1 && return; sleep .1; done; echo "timed out: $1"; exit 2; }
 export OFFSHOOT_IMAGE_STORE=$W/store NO_PROXY=127.0.0.1
 name=etc/$(printf 'n%.0s' {1..110}).conf
 mkdir -p low/{bin,etc} v2/t/{blobs,manifests}; cp /bin/busybox low/bin || exit 2; echo old > "low/$name"; tar -C low -cf low.tar .

@@ -8,7 +8,7 @@ export OFFSHOOT_SCRATCH=$W/scratch no_proxy=127.0.0.1
 PIDS=
 trap 'exec 2>/dev/null; for p in $PIDS; do kill -9 $p; done; wait; cd /; rm -rf "$W"' EXIT
 bg() { "$@" & LAST=$!; PIDS="$PIDS $LAST"; }
-until_() { for _ in $(seq 250); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
+until_() { for _ in $(seq 1500); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
 OLD=${OFFSHOOT_25E31CF:-}; [ -x "$OLD" ] || exit 2
 export OFFSHOOT_SERVICE_TOKEN=0123456789abcdef0123456789abcdef
 (umask 077; echo $OFFSHOOT_SERVICE_TOKEN > token)

@@ -8,7 +8,7 @@ export OFFSHOOT_SCRATCH=$W/scratch no_proxy=127.0.0.1
 PIDS=
 trap 'for p in $PIDS; do kill -9 $p 2>/dev/null; done; wait 2>/dev/null; cd /; rm -rf "$W"' EXIT
 bg() { "$@" & LAST=$!; PIDS="$PIDS $LAST"; }
-until_() { for _ in $(seq 200); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
+until_() { for _ in $(seq 1500); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
 export OFFSHOOT_SERVICE=http://127.0.0.1:7501
 bg "$OFFSHOOT" serve --listen 127.0.0.1:7501 --keep-for 2s > serve.log 2>&1; until_ 'curl -s 127.0.0.1:7501'
 echo 'treatment main(out: String) { "built" | bytes() | write("{out}/app") }' > p.flow

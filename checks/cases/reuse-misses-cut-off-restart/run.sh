@@ -8,7 +8,7 @@ export OFFSHOOT_SCRATCH=$W/scratch no_proxy=127.0.0.1
 PIDS=
 trap 'exec 2>/dev/null; for p in $PIDS; do kill -9 $p; done; wait; cd /; rm -rf "$W"' EXIT
 bg() { "$@" & LAST=$!; PIDS="$PIDS $LAST"; }
-until_() { for _ in $(seq 250); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
+until_() { for _ in $(seq 1500); do eval "$1" >/dev/null 2>&1 && return 0; sleep .1; done; echo "timed out: $1"; exit 2; }
 [ "$(ip -o link | grep -c 'state UP')" = 0 ] || { echo "this needs a network of its own"; exit 2; }
 cat > p.flow <<'F'
 treatment main(at: String) {

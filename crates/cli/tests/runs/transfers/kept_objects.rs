@@ -79,7 +79,8 @@ impl Scene {
             "p.flow",
             format!("treatment main() {{\nlet all = read_files(\"s3://test/in/**\")\n{step} | stdout()\n}}"),
         );
-        offshoot(&self.0, &self.2, "run p.flow -q --scratch host").output().unwrap()
+        // An engine stores a shared tree as it ends, if the disk has synced that within the grace period.
+        offshoot(&self.0, &self.2, "run p.flow -q --scratch host --grace 1h").output().unwrap()
     }
 
     /// Gives how many bytes the bucket sent.
