@@ -122,6 +122,29 @@ fn a_service_that_takes_over_a_state_counts_none_of_its_earlier_endings() {
 }
 
 #[test]
+#[ignore = "needs `weed` on PATH"]
+fn a_service_that_comes_back_counts_nothing_of_a_run_that_was_taken_from_it() {
+    crate::object_storage::seaweed::with_bucket(|| {
+        let options = ["--state=s3://test/counted-elsewhere"];
+        let (mut first, heir) = (Service::new(&options), Service::new(&[]));
+        let id = begin(&first);
+        let state = first.get(&format!("/v1/runs/{id}"))["state"].clone();
+        lose(&mut first, &id);
+        first.release("a");
+        let taken = answer(heir.request(Method::POST, "/v1/take-overs").json(&json!({ "state": state })), 201);
+        let taken = taken["id"].as_str().unwrap();
+        heir.expect(taken, "succeeded");
+        expect_agreement(&[&heir], taken);
+        first.start(&options);
+        first.expect(&id, "failed");
+        // Steps and usage are added up in one transaction.
+        let has_steps = || first.get("/v1/history?pipeline=p").to_string().contains("small").then_some(());
+        eventually("its events to be read", has_steps);
+        assert_eq!(usage(&first, ""), [] as [Value; 0]);
+    });
+}
+
+#[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn history_and_usage_move_with_their_queue() {
     with_shared(|shared| {

@@ -549,7 +549,7 @@ impl Queue {
         if is_cancelled && Some(Stage::of(&row)) != noted {
             self.note_cancel(&row).await?;
         }
-        if row.run.message.as_deref() == Some(TAKEN_OVER) || is_cancelled && self.has_left(&row).await {
+        if row.has_gone_elsewhere() || is_cancelled && self.has_left(&row).await {
             return Err(Error::Conflict(TAKEN_OVER.into()));
         }
         Ok(self.located(row).run)

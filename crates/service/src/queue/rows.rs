@@ -16,7 +16,7 @@ use offshoot_core::Status;
 use offshoot_custody::{Change, Claim, Tenure};
 use offshoot_graph::{Location, Release};
 use offshoot_orchestrator::protocol::VERSION;
-use offshoot_run::term::Term;
+use offshoot_run::term::{TAKEN_OVER, Term};
 use serde_json::{Value, json};
 use std::collections::{HashMap, HashSet};
 
@@ -62,6 +62,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// Another service has taken the run over, or it was resumed by hand.
+    pub fn has_gone_elsewhere(&self) -> bool {
+        self.run.message.as_deref() == Some(TAKEN_OVER)
+    }
+
     /// `None` if the run's state is on this machine.
     pub fn term_in_store(&self) -> Option<Term> {
         let term = || Term { state: self.run.state.clone(), name: self.term.clone() };

@@ -95,7 +95,7 @@ impl EventFile {
     /// Records a run that ended before it began.
     pub fn finish(mut self, outcome: Outcome) -> io::Result<()> {
         let mut line = Vec::new();
-        Line::run_finished(outcome, 0.0, Vec::new()).encode(&mut line);
+        Line::run_finished(outcome, 0.0, None).encode(&mut line);
         self.write(&line, true)
     }
 

@@ -128,8 +128,9 @@ pub enum Line {
         /// Earlier releases recorded none.
         added_engine_seconds: Option<f64>,
         bytes_redone: u64,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        kinds: Vec<KindTime>,
+        /// `None` from a root that refuses the run, which knows no totals.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        kinds: Option<Vec<KindTime>>,
         #[serde(skip_serializing_if = "Option::is_none")]
         subgraph: Option<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -196,7 +197,7 @@ impl From<Event> for Line {
 }
 
 impl Line {
-    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64, kinds: Vec<KindTime>) -> Self {
+    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64, kinds: Option<Vec<KindTime>>) -> Self {
         let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. } = outcome;
         let added_engine_seconds = Some(added_engine_seconds);
         Self::RunFinished {

@@ -119,7 +119,7 @@ impl Events {
     pub fn close(&self, outcome: Option<Outcome>, added_engine_seconds: f64, kinds: Vec<KindTime>) {
         let mut backlog = self.0.backlog.lock();
         if let Some(outcome) = outcome {
-            Line::run_finished(outcome, added_engine_seconds, kinds).encode(&mut backlog.lines);
+            Line::run_finished(outcome, added_engine_seconds, Some(kinds)).encode(&mut backlog.lines);
         }
         (backlog.closed, backlog.driver) = (true, None);
         self.0.hurried.notify_one();
@@ -261,7 +261,7 @@ mod tests {
             json!({"event": "earlier"}),
             json!({"event": "engine_lost", "engine": 1_000_000_001, "reason": "a \"b\"\n"}),
             json!({"event": "run_finished", "status": "no_engine", "message": "none", "engine_seconds": 0.0,
-                "added_engine_seconds": 0.0, "bytes_redone": 0}),
+                "added_engine_seconds": 0.0, "bytes_redone": 0, "kinds": []}),
         ];
         assert_eq!(lines, expected);
     }

@@ -34,14 +34,17 @@ impl Meter {
             seconds += if event["added_engine_seconds"].is_null() { self.ended_seconds } else { 0.0 };
             self.ended_seconds = self.ended_seconds.max(seconds);
         }
+        // A root that refuses the run tells no totals.
+        if event["kinds"].is_null() && seconds <= self.seconds {
+            return Vec::new();
+        }
         let mut kinds = BTreeMap::<_, f64>::new();
+        if event["kinds"].is_array() {
+            kinds.extend(self.kinds.keys().map(|needs| (needs.clone(), 0.0)));
+        }
         for KindTime { needs, seconds } in Vec::deserialize(&event["kinds"]).unwrap_or_default() {
             let needs = Some(json!(needs).to_string()).filter(|needs| needs.len() <= NEEDS_BYTES_MAX);
             needs.into_iter().for_each(|needs| *kinds.entry(needs).or_default() += seconds);
-        }
-        // A root that refuses the run tells no totals.
-        if kinds.is_empty() && seconds <= self.seconds {
-            return Vec::new();
         }
         let added = |(needs, seconds): (String, f64)| {
             let before = self.kinds.insert(needs.clone(), seconds).unwrap_or_default();
@@ -83,5 +86,18 @@ mod tests {
         }
         assert_eq!(sums, [(None, 5.0), (Some(None), 3.0), (Some(Some(8)), 12.0)].into());
         assert_eq!(meter.seconds, 20.0);
+    }
+
+    #[test]
+    fn the_time_of_a_request_is_taken_back_if_no_engine_came() {
+        let events = [
+            json!({ "event": "engine_time", "engine_seconds": 4.0, "kinds": [{ "needs": {}, "seconds": 4.0 }] }),
+            json!({ "event": "run_finished", "engine_seconds": 0.0, "added_engine_seconds": 0.0, "kinds": [] }),
+        ];
+        let mut meter = Meter::default();
+        let [(asked, 4.0), (ended, -4.0)] = &Vec::from_iter(events.iter().flat_map(|it| meter.note(it)))[..] else {
+            panic!("{} seconds are left", meter.seconds)
+        };
+        assert_eq!(asked, ended);
     }
 }

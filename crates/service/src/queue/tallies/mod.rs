@@ -187,6 +187,10 @@ impl Reading {
                 }
             }
         };
+        // The service that has taken it counts all since its last ending.
+        if row.has_gone_elsewhere() {
+            added.clear();
+        }
         self.charges = usage::Charges::of(&run.team, pipeline_of(run), added);
         outcome
     }
