@@ -28,6 +28,7 @@ mod visit;
 mod wish;
 
 pub use blobs::{BLOB_BYTES, STORED_BLOB_BYTES_MAX};
+pub use names::Names;
 pub use products::{Caution, Products};
 pub use protocol::{Digest, Head, Line, Opened, Reply, Request, hex};
 pub use slot::{Holder, clear_abandoned, step_digits, sweep};

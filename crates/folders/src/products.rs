@@ -21,8 +21,6 @@ pub struct Products {
     kept: Glob,
     reports: Glob,
     checkpoints: Glob,
-    /// They never come back, and no run is expected to make what another did.
-    artifacts: Glob,
     /// The patterns of `keep`, as paths. A file that one names in full may come back, to be updated.
     required: Vec<Vec<u8>>,
     /// Of the patterns that [`Self::list`] goes by.
@@ -70,7 +68,7 @@ pub fn doubt(root: &Path, expected: &[Expected]) -> Option<(Caution, String)> {
 }
 
 impl Products {
-    pub fn new([keep, keep_optional, reports, checkpoint, artifacts]: [&[Bytes]; 5]) -> Result<Self, String> {
+    pub fn new([keep, keep_optional, reports, checkpoint]: [&[Bytes]; 4]) -> Result<Self, String> {
         let as_path = |pattern: &Bytes| {
             let names = pattern.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
             Vec::from_iter(names).join(&b'/')
@@ -80,7 +78,6 @@ impl Products {
             kept: Glob::kept(keep.iter().chain(keep_optional))?,
             reports: Glob::kept(reports)?,
             checkpoints: Glob::kept(checkpoint)?,
-            artifacts: Glob::kept(artifacts)?,
             required: keep.iter().map(as_path).collect(),
             patterns: blake3::hash(&patterns).into(),
         })
@@ -104,8 +101,7 @@ impl Products {
         let is_product = |path: &[u8], is_folder: bool| {
             let is_in = |glob: &Glob| glob.matches_as(path, is_folder) || glob.matches_among(path, is_folder, exists);
             let is_required = !remakes_all && !is_folder && self.required.iter().any(|it| it == path);
-            is_in(&self.kept) && !is_required
-                || [&self.reports, &self.checkpoints, &self.artifacts].into_iter().any(is_in)
+            is_in(&self.kept) && !is_required || is_in(&self.reports) || is_in(&self.checkpoints)
         };
         let mut ways = BTreeSet::new();
         let stays = |(path, entry): &(&Bytes, &Entry)| {

@@ -2,11 +2,12 @@
 
 use super::folder::Folder;
 use super::{Attempt, Step, trouble};
+use offshoot_folders::Names;
 use offshoot_graph::CommandOutput;
-use offshoot_os::{file_identity, name_count, path_from_bytes};
+use offshoot_os::{file_identity, name_count, path_bytes};
 use std::fs::Metadata;
 use std::io::{self, Write};
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 const TICK_POLL: Duration = Duration::from_micros(250);
@@ -18,7 +19,7 @@ pub struct Given {
     /// Other commands link its inputs too, which moves their times of change.
     has_shared_files: bool,
     /// What is in these is the work of earlier attempts.
-    cache_folders: Vec<PathBuf>,
+    cache_folders: Option<Names>,
 }
 
 impl Given {
@@ -29,14 +30,19 @@ impl Given {
         let is_shared = self.has_shared_files && name_count(metadata) > 1 && identity.modified_ns < self.start_ns;
         let is_only_touched =
             if metadata.is_dir() { was_there == Some(true) } else { is_shared && was_there != Some(false) };
-        (identity.changed_ns < self.start_ns || is_only_touched) && !self.is_cached(path)
+        (self.is_untouched(metadata) || is_only_touched) && !self.is_cached(path, metadata)
     }
 
     /// Also true of an input that the command has only given a mode or another name.
     pub fn includes_contents(&self, path: &Path, metadata: &Metadata) -> bool {
         let is_unwritten =
             self.was_there(metadata) == Some(true) && file_identity(metadata).modified_ns < self.start_ns;
-        self.includes(path, metadata) || is_unwritten && !self.is_cached(path)
+        self.includes(path, metadata) || is_unwritten && !self.is_cached(path, metadata)
+    }
+
+    /// Also true of what has come back in `cache_folders`.
+    pub fn is_untouched(&self, metadata: &Metadata) -> bool {
+        file_identity(metadata).changed_ns < self.start_ns
     }
 
     /// Some disks don't tell.
@@ -45,8 +51,11 @@ impl Given {
         Some((born.as_nanos() as i64) < self.start_ns)
     }
 
-    fn is_cached(&self, path: &Path) -> bool {
-        self.cache_folders.iter().any(|folder| path.starts_with(folder))
+    fn is_cached(&self, path: &Path, metadata: &Metadata) -> bool {
+        let Some(names) = &self.cache_folders else { return false };
+        // A wildcard takes no file, so the file's own name doesn't count.
+        let folder = Path::new("work").join(path.parent().filter(|_| !metadata.is_dir()).unwrap_or(path));
+        names.holder(&Vec::from_iter(folder.iter().map(|name| path_bytes(name.as_ref()))).join(&b'/').into()).is_some()
     }
 }
 
@@ -55,14 +64,15 @@ impl Attempt {
     pub(super) async fn note_given(&self, folder: &Folder) -> Step<()> {
         let spec = &self.spec;
         let has_inputs = spec.files || spec.shared || spec.item_files || spec.mounted.is_some();
-        if !has_inputs || !spec.read[CommandOutput::Files as usize] && spec.attached().is_empty() {
+        let gives_files = spec.read[CommandOutput::Files as usize] || !spec.attached().is_empty();
+        let may_find_old_artifacts = !spec.cache_folders.is_empty() && !spec.artifacts.is_empty();
+        if !(has_inputs && gives_files || may_find_old_artifacts) {
             return Ok(());
         }
-        let plain = |path: PathBuf| path.components().filter(|part| *part != Component::CurDir).collect();
         _ = self.given.set(Given {
             start_ns: self.next_tick(folder).await?,
             has_shared_files: spec.shared || self.borrowed.get().is_some(),
-            cache_folders: spec.cache_folders.iter().map(|path| plain(path_from_bytes(path.as_ref()))).collect(),
+            cache_folders: Names::new(&spec.cache_folders, &[]).ok().filter(|it| !it.all().is_empty()),
         });
         Ok(())
     }

@@ -45,13 +45,7 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale, has_container: boo
         may_be_mistaken: spec.may_be_mistaken,
         // Another attempt would carry on from this one's checkpoint, or hide its failure.
         can_run_again: !spec.once && !spec.live && spec.checkpoint_files.is_empty() && !gives_files_of_failure,
-        products: Products::new([
-            &spec.keep,
-            &spec.keep_optional,
-            &spec.reports,
-            &spec.checkpoint_files,
-            &spec.artifacts,
-        ])?,
+        products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint_files])?,
     })
 }
 

@@ -100,6 +100,19 @@ fn wildcards_name_the_folders_of_every_package_and_a_removed_packages_stay_away(
 }
 
 #[test]
+fn a_kept_link_to_what_came_back_by_a_wildcard_is_refused_and_one_to_an_input_is_not() {
+    let folder = Folder::new();
+    let body = r#"sh('''mkdir -p out; cd out; [ -e made ] || { tally make; echo > made; }; rm -f kept; $(cat ../order) kept''',
+        files: read_files("order"), cache_folders: ["o*"], keep: ["out/kept"]).files on engine() | write_files("saved")"#;
+    for (order, status) in [("cp made", "succeeded"), ("ln -s made", "failed"), ("ln -s ../order", "succeeded")] {
+        folder.write("order", order);
+        let ended = super::cache_folders::start(&folder, body, "").ends(status);
+        assert_eq!(ended.outcome.to_string().contains("which isn't kept"), status == "failed");
+    }
+    assert_eq!(folder.tally("make"), 1);
+}
+
+#[test]
 fn a_wildcard_follows_no_link_and_takes_no_file() {
     const BODY: &str = r#"sh('''ls; mkdir -p real.d/x; ln -s real.d link.d; echo >file.d''', dependency_folders: ["*.d", "*/x"])
         | stdout()"#;

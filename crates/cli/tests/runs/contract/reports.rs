@@ -159,7 +159,7 @@ fn artifacts_are_masked_and_a_hit_in_the_cache_gives_them_again() {
 }
 
 #[test]
-fn artifacts_in_cache_folders_neither_come_back_nor_are_expected_again() {
+fn artifacts_in_cache_folders_are_neither_kept_twice_nor_expected_again() {
     let folder = Folder::new();
     let body = r#"let ui = sh('''tally ui; mkdir -p target; echo >> target/runs; : > "target/$(wc -l < target/runs).png"''',
         cache_folders: ["target"], artifacts: ["target/*.png"]) on engine()"#;
@@ -169,4 +169,25 @@ fn artifacts_in_cache_folders_neither_come_back_nor_are_expected_again() {
         assert_eq!(folder.files(&kept).len(), 1);
     }
     assert_eq!(folder.tally("ui"), 2);
+}
+
+#[test]
+fn naming_a_file_in_artifacts_does_not_take_it_from_a_warm_build() {
+    for name in ["target", "**/t*t"] {
+        let folder = Folder::new();
+        let body = format!(
+            r#"let site = sh('''mkdir -p target; cd target
+                if [ ! -e stamp ]; then tally draw >&2; echo picture > a.png; touch stamp; fi
+                cat ../page $(find . -name '*.png') | tee site.txt''',
+                files: read_files("page"), cache_folders: ["{name}"], artifacts: ["target/*.png", "target/*.txt"]) on engine()
+            site.stdout | stdout()"#
+        );
+        for (page, artifacts) in [("one", 2), ("two", 1)] {
+            folder.write("page", page);
+            let ended = super::cache_folders::start(&folder, &body, "").succeeds();
+            assert_eq!(ended.text().trim_end(), format!("{page}picture"));
+            assert_eq!(folder.files(&format!("{}/commands.artifacts", ended.state)).len(), artifacts);
+        }
+        assert_eq!(folder.tally("draw"), 1);
+    }
 }

@@ -97,9 +97,11 @@ impl Attempt {
 impl Collector {
     fn collect(&mut self, glob: &Glob, courier: &Courier) {
         let walk = (!self.work.is_symlink()).then(|| glob.walk(&self.work, None)).into_iter().flatten();
-        let given = std::mem::take(&mut self.given);
+        let (given, kind) = (std::mem::take(&mut self.given), self.kind);
         let is_own = |it: &Found| {
-            it.metadata.is_file() && !given.includes(&offshoot_os::path_from_bytes(&it.path), &it.metadata)
+            // Unlike reports, artifacts come back in `cache_folders`, since the build may count on them.
+            let is_old = kind == Kind::Artifacts && given.is_untouched(&it.metadata);
+            it.metadata.is_file() && !is_old && !given.includes(&offshoot_os::path_from_bytes(&it.path), &it.metadata)
         };
         let mut files = walk.filter(|found| found.as_ref().map_or(true, is_own));
         for found in files.by_ref().take(FILES_MAX).take_while(|_| courier.is_wanted()) {
