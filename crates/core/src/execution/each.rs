@@ -183,6 +183,12 @@ struct Join {
     has_gap: bool,
 }
 
+/// Whether an `each` may yet start an item, or start a lost one again.
+pub(super) fn has_items_to_start(execution: &Execution, id: NodeId) -> bool {
+    let has_lost = matches!(&execution.nodes[id].state, State::Each(it) if !it.stopping && it.lineage.lost_count() > 0);
+    has_lost || execution.last_items(id).is_none()
+}
+
 impl Execution {
     fn each(&mut self, id: NodeId) -> &mut Each {
         let State::Each(each) = &mut self.nodes[id].state else { unreachable!("it is a running each") };

@@ -464,6 +464,9 @@ impl Execution {
 
     /// Tells the pools of an `each` whether more items may come.
     pub(super) fn limit_pools(&mut self, each: NodeId) {
+        if !super::each::has_items_to_start(self, each) {
+            self.placement.drop_claims(pool_owner(each));
+        }
         self.placement.set_last_items(pool_owner(each), self.last_items(each));
     }
 

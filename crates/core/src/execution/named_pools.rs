@@ -1,6 +1,7 @@
 //! A pool with a name lasts as long as the steps that can use it, in the frame that declares it. Its users may read one
 //! another's output, so placement is told how far that has come.
 
+use super::each::has_items_to_start;
 use super::hand_offs::pool_owner;
 use super::{Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::Path;
@@ -31,7 +32,7 @@ fn variable_of(expr: &Expr) -> Option<u32> {
 pub(super) fn claim_of(execution: &Execution, id: NodeId) -> Option<(u64, usize)> {
     pool_name(&execution.nodes[id].step().node).filter(|_| execution.supply_of(id) == Supply::Ended)?;
     execution.ancestry(execution.nodes[id].frame).find_map(|frame| match execution.frames[frame].parent {
-        Parent::Item { node, .. } if execution.last_items(node).is_none() => {
+        Parent::Item { node, .. } if has_items_to_start(execution, node) => {
             Some((pool_owner(node), execution.width_of(node) as usize))
         }
         _ => None,
@@ -167,7 +168,8 @@ impl Execution {
             if is_waiting && self.streams.head(stream).ended() {
                 self.placement.set_near(hand_off, super::each::nearness::holder_of_inputs(self, id));
             }
-            self.placement.set_supply(hand_off, self.supply_of(id));
+            let bytes = self.pooled_inputs_with_risks(id).map(|(input, _)| self.streams.head(input).offset).sum();
+            self.placement.set_supply(hand_off, self.supply_of(id), bytes);
         }
     }
 }

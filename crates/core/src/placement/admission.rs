@@ -2,7 +2,7 @@
 //!
 //! One whose input from such a pool hasn't ended is *early*. It waits apart from the others, and is let in only to read
 //! what is already flowing, in a slot that nobody else wants and that isn't the last. An `each` wants as many as its width,
-//! also between two items. If inputs have to be made again and their readers have all the slots, one of those gives way.
+//! also between two items. If inputs have to be made again, their readers give way to those that wait to make them.
 
 use super::hand_offs::Site;
 use super::pools::{Pool, PoolLifetime};
@@ -28,16 +28,18 @@ impl Placement {
         self.hand_offs[id].subgraph.supply != Supply::Ended
     }
 
-    pub fn set_supply(&mut self, id: HandOffId, supply: Supply) {
+    /// `bytes` is how much of those inputs there is, which falls if they go back.
+    pub fn set_supply(&mut self, id: HandOffId, supply: Supply, bytes: u64) {
         let hand_off = &mut self.hand_offs[id];
         let Home::Pool(pool) = hand_off.home else { return };
         let before = std::mem::replace(&mut hand_off.subgraph.supply, supply);
-        if before == supply {
+        let has_gone_back = bytes < std::mem::replace(&mut hand_off.supplied_bytes, bytes) || supply < before;
+        if before == supply && !has_gone_back {
             return;
         }
         let is_waiting = matches!(hand_off.site, Site::Nowhere);
-        hand_off.has_lost_input =
-            !is_waiting && supply != Supply::Ended && (hand_off.has_lost_input || supply < before);
+        hand_off.has_lost_input = !is_waiting && supply != Supply::Ended && (hand_off.has_lost_input || has_gone_back);
+        self.pools[pool].may_have_lost_inputs |= hand_off.has_lost_input;
         if is_waiting {
             self.stop_waiting_in_pool(pool, id);
             self.wait_in_pool(pool, id);
@@ -51,7 +53,7 @@ impl Placement {
     }
 
     /// The `each` will start no more items.
-    pub(super) fn drop_claims(&mut self, each: u64) {
+    pub fn drop_claims(&mut self, each: u64) {
         let claimed = self.pools.iter_mut().filter_map(|(id, pool)| pool.claims.remove(&each).map(|_| id));
         Vec::from_iter(claimed).into_iter().for_each(|id| self.review_pool(id));
     }
@@ -84,15 +86,25 @@ impl Placement {
             return;
         }
         let are_all_early = pool.turn_holders().all(|it| self.is_early(it));
-        let is_wanted = || pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued()).any(|it| !self.is_early(it));
         if pool.waiting.is_empty() && pool.free_slots() > usize::from(are_all_early) {
             self.admit_flowing(id);
-        } else if are_all_early && pool.free_slots() == 0 && is_wanted() {
-            let restartable = pool.turn_holders().filter(|&it| self.may_give_way(it));
-            if let Some(last) = restartable.max_by_key(|&it| &self.hand_offs[it].subgraph.path) {
-                (self.hand_offs[last].move_reason, self.hand_offs[last].has_given_way) = (MoveReason::GaveWay, true);
-                self.requeue(last);
-            }
+        } else if (are_all_early || pool.may_have_lost_inputs) && pool.free_slots() == 0 {
+            self.free_slot_for_remaking(id, are_all_early);
+        }
+    }
+
+    /// The last reader that has lost its input gives way to a user that can run. Unless readers have all the slots, that
+    /// must come before it in the program, as its makers do.
+    fn free_slot_for_remaking(&mut self, id: PoolId, are_all_early: bool) {
+        let (pool, path_of) = (&self.pools[id], |it: HandOffId| &self.hand_offs[it].subgraph.path);
+        let Some(last) = pool.turn_holders().filter(|&it| self.may_give_way(it)).max_by_key(|&it| path_of(it)) else {
+            self.pools[id].may_have_lost_inputs = false;
+            return;
+        };
+        let is_due = |it: HandOffId| !self.is_early(it) && (are_all_early || path_of(it) < path_of(last));
+        if pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued()).any(is_due) {
+            (self.hand_offs[last].move_reason, self.hand_offs[last].has_given_way) = (MoveReason::GaveWay, true);
+            self.requeue(last);
         }
     }
 

@@ -119,6 +119,8 @@ pub(super) struct HandOff {
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
     pub has_given_way: bool,
+    /// How much there was of its inputs from such pools, when they last changed.
+    pub supplied_bytes: u64,
     /// It was moved off this engine by hand, and asks for engines itself. The run may have no room for that extra level.
     pub may_return: bool,
     pub pace: Pace,
@@ -169,6 +171,7 @@ impl Placement {
             turn_at: self.now,
             has_lost_input: false,
             has_given_way: false,
+            supplied_bytes: 0,
             may_return: false,
             pace: Pace::default(),
             second: None,

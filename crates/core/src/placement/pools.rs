@@ -90,6 +90,8 @@ pub(super) struct Pool {
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those of both that wait for a dormant runner.
     pub awaiting: BTreeMap<HandOffId, super::waking::Patience>,
+    /// Whether it is worth looking for a reader whose input is being made again.
+    pub may_have_lost_inputs: bool,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -232,6 +234,7 @@ impl Placement {
             waiting,
             early: BTreeSet::new(),
             awaiting: BTreeMap::new(),
+            may_have_lost_inputs: false,
             wants,
             has_varied_needs,
             enlarged: BTreeSet::new(),
@@ -332,7 +335,6 @@ impl Placement {
 
     /// An `each` that will start no more items says how many are running, since it may have engines to spare.
     pub fn set_last_items(&mut self, each: u64, last_items: Option<u64>) {
-        last_items.inspect(|_| self.drop_claims(each));
         for id in self.pools_of(each) {
             self.pools[id].usage.last_items = last_items;
             self.review_pool(id);

@@ -1,7 +1,7 @@
 //! Steps that share a pool by its name, and read one another's output.
 
 use crate::story;
-use offshoot_sim::Story;
+use offshoot_sim::{Scene, Story};
 
 /// Each item builds and then tests, and a last step packs all the reports.
 fn stages(size: u32) -> Story {
@@ -122,5 +122,54 @@ fn a_step_that_went_back_starts_again_for_a_reader_that_has_no_slot() {
         run.let_exit("build-3");
         run.until(|run| !run.outcomes().is_empty());
         assert!((run.now() - lost_at).as_secs() < 5, "{:?}", run.now() - lost_at);
+    });
+}
+
+/// Five packs have started beside the last of the builds, each of which takes a second. Those from `others_from` on read
+/// other files than the rest.
+fn beside_the_last_build(others_from: u32, script: impl Fn(&mut Scene<'_>)) {
+    story(&format!(
+        r#"let workers = pool(size: 6)
+        let built = range(120) | each(n => {{
+            exec(["build-{{n}}", "prelude=200", "differs_from=0", "works_ms=1000"], keep: ["kept*"]) on workers
+        }}, width: 6)
+        let packed = range(6) | each(n => {{
+            exec(["pack-{{n}}"], files: built.files | filter(it => it.path == "kept{{n / {others_from}}}")) on workers
+        }}, width: 6)
+        packed | write("data")"#
+    ))
+    .with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.copy_bytes_a_worked_second, limits.lend_bytes_min, limits.buffer_bytes) = (1, 4, 1 << 20);
+    })
+    .tell(|run| {
+        run.keep_running("build-119");
+        run.until(|run| run.starts("build-119") == 1);
+        run.wait_ms(2500);
+        assert!((0..5).all(|n| run.hosts(&format!("packed[{n}]/exec")).len() == 1));
+        script(run);
+    });
+}
+
+fn assert_remade_side_by_side(run: &mut Scene<'_>) {
+    let lost_at = run.now();
+    run.until(|run| (0..119).filter(|n| run.successes(&format!("build-{n}")) > 1).count() >= 18);
+    assert!((run.now() - lost_at).as_secs() < 7, "{:?}", run.now() - lost_at);
+}
+
+#[test]
+fn readers_leave_the_slots_to_the_items_that_make_their_ended_input_again() {
+    beside_the_last_build(5, |run| {
+        run.kill(run.place_of("build-119").unwrap());
+        run.let_exit("build-119");
+        assert_remade_side_by_side(run);
+    });
+}
+
+#[test]
+fn readers_leave_the_slots_to_the_items_that_make_their_flowing_input_again() {
+    beside_the_last_build(4, |run| {
+        run.kill(run.hosts("packed[4]/exec")[0]);
+        assert_remade_side_by_side(run);
     });
 }
