@@ -130,3 +130,7 @@ The loss threw away only 8 attempts, against 92 in the second table. It came ear
 | The barrier | The longest build and the longest pack run in turn, though that pack doesn't read that build | The program can't say which builds a pack needs, except as a linked `each` |
 | A first run's order | The tail of the builds is 15 s, against 2 | `weight`, where the user knows |
 | Files are fetched only once a pack has its slot | 41% of the slots' time in the small packs | Fetch the next item's files while this one computes |
+
+## The loss among many items, again
+
+Readers now [give their slots back](bugs/early-readers-starve-their-makers.md), but only the simulator has seen that. Does the run of 11,200 commands now outlast a lost host, with and without room for its lineage?
