@@ -134,3 +134,13 @@ The loss threw away only 8 attempts, against 92 in the second table. It came ear
 ## The loss among many items, again
 
 Readers now [give their slots back](bugs/early-readers-starve-their-makers.md), but only the simulator has seen that. Does the run of 11,200 commands now outlast a lost host, with and without room for its lineage?
+At 43ae9ee5 it does, on other machines again. Every byte was right.
+
+| A host cut off at 23 s | Time, limit | Ratio | Phase | Half, 90%, all done | Computing | Starting, or waiting for files | Thrown away | Taking in output | Between items | Nothing to do |
+|---|---|---:|---|---|---:|---:|---:|---:|---:|---:|
+| Default options | 110, 41 | 2.70 | Build | 82, 83, 83 | 35% | 8% | 48% | 2% | 4% | 3% |
+| | | | Pack | 107, 108, 108 | 60% | 24% | 2% | 4% | 4% | 6% |
+| `--memory 1GiB` | 66, 39 | 1.69 | Build | 37, 38, 38 | 69% | 14% | 4% | 6% | 7% | |
+| | | | Pack | 64, 65, 65 | 39% | 45% | | 2% | 7% | 7% |
+
+With the defaults, all 75 packs gave way within 12 s, and every build ran again, side by side: 8,835 attempts were thrown away. With room for the lineage it was 309. So keeping it on disk is worth 43 s of 110.
