@@ -1,7 +1,7 @@
 # What the work after 0.2.0 cost
 
 Limits, images, the new uploads, the count of what a pipe took and the service's new queue had all landed with no timing.
-The groups `commands` and `endpoints` were added to `bench` for them. [The manual](../docs/benchmarks.md#against-020) has the method.
+The groups `commands` and `endpoints` were added to `bench` for them. [The manual](earlier-figures.md#against-020) has the method.
 
 ## Every run
 
@@ -133,7 +133,7 @@ Release builds took turns, this one first, with no warm-up, so its first run may
 
 ## What became of those losses
 
-[The manual](../docs/benchmarks.md#against-020) has `ba56b64f`, timed in the same way, after 56 GiB of memory had been touched.
+[The manual](earlier-figures.md#against-020) has `ba56b64f`, timed in the same way, after 56 GiB of memory had been touched.
 
 | Row | `7a16b697` | `ba56b64f` | Account |
 |---|---:|---:|---|

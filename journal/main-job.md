@@ -45,7 +45,7 @@ Links faster than 10 Gbit/s weren't measured. If one connection can't reach 1.5 
 
 ## What is left
 
-[The benchmarks](../docs/benchmarks.md#the-main-job-on-capped-links) have the results. These are from timelines and profiles.
+[The benchmarks](earlier-figures.md#the-main-job-on-capped-links) have the results. These are from timelines and profiles.
 
 | Miss | Where the time goes |
 |---|---|

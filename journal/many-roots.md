@@ -4,7 +4,7 @@
 each open run polled the bucket. A trace of one run's requests showed why: nine round trips before the first command, and a take-over
 that read the record five times and polled 27 times while it waited.
 
-Each pair below is one run of each build, on the machine that [Benchmarks](../docs/benchmarks.md#replicas) describes. The changes were
+Each pair below is one run of each build, on the machine that [Benchmarks](earlier-figures.md#replicas) describes. The changes were
 timed only together. What each saves is counted from the trace.
 
 | | Before | After |

@@ -84,7 +84,7 @@ The run before it had about 0.4 s at the median and up to 28 s. The one change t
 at a stream that has long stood still: each engine whose command left its input alone woke fifty times a second. That earlier
 run had other service machines, so the gain can't all be put down to the change.
 
-[The benchmarks](../docs/benchmarks.md#separate-machines) also have the plain shapes on separate machines.
+[The benchmarks](earlier-figures.md#separate-machines) also have the plain shapes on separate machines.
 
 ## Mistakes in the tests
 

@@ -64,7 +64,7 @@ machine be a tenth.
 
 ## On separate machines
 
-[The benchmarks](../docs/benchmarks.md#one-large-run) have the figures. **The first two runs collapsed**, although 2,500 engines had passed on one
+[The benchmarks](earlier-figures.md#one-large-run) have the figures. **The first two runs collapsed**, although 2,500 engines had passed on one
 machine. Starts stalled after 12 s, at 4,700 and at 3,200, and in the first the engines began to go at 48 s. Three changes together cured it:
 
 - A chunk takes milliseconds for each hop, so the end of a line of thousands waits beyond the 8 s after which a reader turns to the holder.

@@ -50,7 +50,7 @@ finished command again for a pause of a second. A holder that sends slowly but s
 A connection that had fallen back to the root's relay stayed there. While one is in use, each end that can now dials the
 other every 2 s. The newer connection outranks the older, as after any break, so nothing else was needed.
 
-The figures are in [the benchmarks](../docs/benchmarks.md#faults-and-stragglers).
+The figures are in [the benchmarks](earlier-figures.md#faults-and-stragglers).
 
 ## Ending a silent engine
 

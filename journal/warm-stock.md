@@ -45,7 +45,7 @@ every machine from its request, cancelled ones too.
 
 The stock costs less than its share, since runs then idle less and ask for fewer extras.
 
-On real processes (`python3 bench stock`) the figures are in [the benchmarks](../docs/benchmarks.md). They leave out the
+On real processes (`python3 bench stock`) the figures are in [the benchmarks](earlier-figures.md). They leave out the
 first ten minutes, in which the stock is earned, and the table above doesn't. Speeding a load up 30 times was a poor
 choice for its median: the 20 ms in which a root connects and gets an engine count as 0.6 s. A stock of 7 does nothing
 for a run of 80, so at 5,000 runs a day the slowest 1% still wait for a start.
