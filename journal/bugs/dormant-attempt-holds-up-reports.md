@@ -4,7 +4,7 @@ Status: open
 Part: 2
 Summary: After the loss of a root or a parent, commands with `reports` or `artifacts` on a woken engine can exit and then stand still for two minutes. The outputs are right.
 
-- **Found by** a model, in a promise check of f8c15f5d: 4 of 46 random runs. The build of d3506f69 does the same with `reports`.
+- **Found by** a model, in [a promise check](../promise-check-43ae9ee5.md): 4 of 46 random runs of f8c15f5d, and 4 of 73 of 43ae9ee5. The build of d3506f69 does the same with `reports`.
 - **To see it.** Run this with an orchestrator and `--lease 3s`, kill the root 1.6 s after the first item has begun, and resume. It took 127 s, and 9 s without `reports`.
 
   ```
