@@ -2,7 +2,7 @@
 
 Status: open
 Part: 3
-Summary: Each link of a long chain of commands on a named pool is slower than the last, so 200 links take 44% longer than in 0.4.0. A run's first result also comes 23% later, for a reason that isn't known.
+Summary: In a written hand-off of hundreds of dependent commands, each is slower than the last, and more so than in 0.4.0. A run's first result also comes 23% later, for a reason that isn't known.
 
 - **Found by** `bench`'s rows `commands-chain` (3.5 to 5.1 ms a command) and `first-result` (10.9 to 13.4 ms), in the timing of `16bde652`.
 - **Cause, for chains.** Since `6cc33678`, the compiler puts [a whole chain in one hand-off](../brief-commands.md), however long. Its engine then spends its time in
@@ -10,10 +10,9 @@ Summary: Each link of a long chain of commands on a named pool is slower than th
   The change was timed with 100 links, where the search takes 0.3 ms a link.
 - **Why it grows** was read from the code, and not counted. `report_cut` searches the whole group from scratch as links end. `step_back` sweeps all connections
   in the order of their wires until nothing moves, so a step back that travels upstream needs a sweep for each link. That would be cubic in the chain's length.
-- **Way round.** Break the chain every 25 links with a `let` that is no link, such as `let m = n25 | bytes() | text()`.
-- **To try.** First, end a chain at about 25 links in `chains::join` of `crates/lang/src/emit/chains.rs`. That changes the graph, so see to stored runs.
-  It only bounds the cost: a block that a user writes pays it too. For the root of it, have `step_back` look again only at the connections of a member that has moved.
-  Recovery rests on that search, so compare its cuts with the present ones in the simulator. Neither was built.
+- **Done.** The compiler ends its own chains at 25 links (`a_long_chain_goes_in_parts`). That only bounds the cost: a block that a user writes still pays it.
+- **To try.** Have `step_back` look again only at the connections of a member that has moved.
+  Recovery rests on that search, so compare its cuts with the present ones in the simulator. It wasn't built.
 - **Test.** None yet. Count the calls of `too_far` for 100 and 400 links.
 
 ## Chains

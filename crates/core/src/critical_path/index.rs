@@ -107,7 +107,11 @@ impl<'a> Index<'a> {
             Awaited::Value | Awaited::Approval => highest(it, attempt.start) + own,
             // The two could have run at once.
             Awaited::Stream if !is_fed => highest(it, attempt.end),
-            Awaited::Files | Awaited::Stream => highest(it, attempt.end) + own,
+            // No time counts for both.
+            Awaited::Files | Awaited::Stream => match self.ended_in(at, it, attempt.end).last() {
+                Some(&(last, floor)) => floor + own.min(attempt.end - self.attempts[last].end),
+                None => own,
+            },
         };
         attempt.dependencies().chain(attempt.waited.iter().flat_map(|it| &it.on)).map(through).fold(own, f64::max)
     }

@@ -160,3 +160,23 @@ impl Timeline {
         Some(CriticalPath { seconds, floor_seconds: index.floor(), totals, stretches, stretches_left_out })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Awaited, Dependency};
+
+    /// A lost attempt never says how long it had waited for its input.
+    #[test]
+    fn a_lost_reader_adds_to_the_floor_only_what_came_after_its_input() {
+        let (mut timeline, id) = (Timeline::default(), |name: &str| (name.to_owned(), 1, 1));
+        let files = Dependency { name: "build".into(), items: Vec::new(), what: Awaited::Files };
+        timeline.start_root(0.0);
+        timeline.start_command(0.0, id("build"), Origin::default(), Vec::new());
+        timeline.start_command(0.0, id("pack"), Origin { items: Vec::new(), waits_for: Some(vec![files]) }, Vec::new());
+        timeline.finish_command(8.0, &id("build"), CommandEnding::Succeeded, 0);
+        timeline.finish_command(10.0, &id("pack"), CommandEnding::Lost, 0);
+        timeline.finish_run(10.0, Status::Cancelled);
+        assert_eq!(timeline.critical_path().unwrap().floor_seconds, 10.0);
+    }
+}

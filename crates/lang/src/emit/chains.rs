@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 
 /// A chain keeps its slot although a more urgent step may come. For a shorter one, that isn't worth what it saves.
 const LINKS_MIN: usize = 4;
+/// The search for a group's checkpoint grows much faster than its steps, so a longer chain is parted.
+const LINKS_MAX: usize = 25;
 /// The others have a say in where or when a command runs.
 const PLAIN_OPTIONS: [CommandOption; 4] =
     [CommandOption::Env, CommandOption::Timeout, CommandOption::After, CommandOption::Log];
@@ -31,7 +33,7 @@ pub fn join(graphs: &mut Vec<(Graph, Owner)>, registry: &Registry) {
         for (node, link) in std::mem::take(&mut graph.nodes).into_iter().zip(links) {
             match (chains.last_mut(), link) {
                 (Some((Some(first), nodes)), Some(link))
-                    if link.place == first.place && follows(nodes, first, &node, &link) =>
+                    if nodes.len() < LINKS_MAX && link.place == first.place && follows(nodes, first, &node, &link) =>
                 {
                     nodes.push(node)
                 }

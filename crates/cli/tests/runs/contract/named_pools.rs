@@ -176,3 +176,17 @@ fn a_chain_goes_to_one_engine_together_and_its_steps_keep_their_names() {
         assert!(all.starts_with(early) && all.split(' ').count() == 5, "{all}");
     }
 }
+
+#[test]
+fn a_long_chain_goes_in_parts() {
+    let link = |n: u32| format!(r#"let n{n} = exec(["echo", "{{n{}}}x"]) on two | text() | trim()"#, n - 1);
+    let links = Vec::from_iter((1..=60).map(link)).join("\n");
+    let body = format!("let two = pool(size: 2)\nlet n0 = \"\"\n{links}\n\"{{n25}} {{n60}}\" | bytes() | stdout()");
+    let folder = Folder::new();
+    let ended = folder.start_body(&body, "").succeeds();
+    let started = ended.events.of("engine_started");
+    for first in ["n1", "n26", "n51"] {
+        assert!(started.iter().any(|it| it["subgraph"] == first), "{first} isn't in {started:?}");
+    }
+    assert_eq!(ended.text(), format!("{} {}", "x".repeat(25), "x".repeat(60)));
+}
