@@ -10,7 +10,8 @@ Summary: In a written hand-off of hundreds of dependent commands, each is slower
   The change was timed with 100 links, where the search takes 0.3 ms a link.
 - **Why it grows** was read from the code, and not counted. `report_cut` searches the whole group from scratch as links end. `step_back` sweeps all connections
   in the order of their wires until nothing moves, so a step back that travels upstream needs a sweep for each link. That would be cubic in the chain's length.
-- **Done.** The compiler ends its own chains at 25 links (`a_long_chain_goes_in_parts`). That only bounds the cost: a block that a user writes still pays it.
+- **Done.** The compiler ends its own chains at 25 links (`a_long_chain_goes_in_parts`). In three rounds in turn, the row then took 2.79, 2.69 and 2.46 ms, against 0.4.0's 3.78, 3.66 and 3.39. `first-result` took 11.2 to 11.5 ms, against 9.2 to 10.3.
+  That only bounds the cost: a block that a user writes still pays it.
 - **To try.** Have `step_back` look again only at the connections of a member that has moved.
   Recovery rests on that search, so compare its cuts with the present ones in the simulator. It wasn't built.
 - **Test.** None yet. Count the calls of `too_far` for 100 and 400 links.

@@ -2,7 +2,7 @@
 
 use super::{Execution, NodeId, Parent, Producer};
 use crate::plan::{Contents, Step, bodies};
-use crate::streams::ReaderId;
+use crate::streams::{ReaderId, StreamId};
 use crate::{Awaited, Dependency, Origin};
 use offshoot_graph::{CommandOption, Op, OptionKind, Place};
 use offshoot_treatment::Hidden;
@@ -31,6 +31,19 @@ fn asks_for_approval(execution: &Execution, step: &Step) -> bool {
         Op::Scope { place: Place::Root, body, .. } => execution.plans[&body].steps.first().is_some_and(is_approval),
         _ => is_approval(step),
     }
+}
+
+/// The `let` of a chain that gives this stream. The chain has no name of its own that would take in all of them.
+fn link_behind(execution: &Execution, id: NodeId, stream: StreamId) -> Option<String> {
+    let node = &execution.nodes[id];
+    let Op::Scope { body, place: Place::Pool { .. } } = &node.step().node.op else { return None };
+    if !node.step().node.label.is_empty() || !execution.frame_name(node.frame).is_empty() {
+        return None;
+    }
+    let plan = &execution.plans[body];
+    let wire = plan.outputs.get(node.outs.iter().position(|&it| it == stream)?)?;
+    let link = plan.own_steps().find(|step| step.node.outputs.contains(wire))?;
+    Some(link.node.label.clone()).filter(|label| !label.is_empty())
 }
 
 impl Search {
@@ -127,7 +140,9 @@ impl Execution {
                     if let Some(source) = [id].into_iter().chain(gated.copied()).find(is_told) {
                         let op = &self.nodes[source].step().node.op;
                         let is_followed = source != id && matches!(op, Op::Command(it) if it.has(CommandOption::Live));
-                        found.insert(self.dependency(source, if is_followed { Awaited::Stream } else { what }));
+                        let whole = self.dependency(source, if is_followed { Awaited::Stream } else { what });
+                        let name = link_behind(self, source, stream).unwrap_or(whole.name);
+                        found.insert(Dependency { name, ..whole });
                     } else {
                         found.extend(
                             asks_for_approval(self, node.step()).then(|| self.dependency(id, Awaited::Approval)),

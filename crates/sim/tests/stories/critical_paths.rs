@@ -117,3 +117,15 @@ fn it_has_an_attempt_that_was_lost() {
         assert_path(&path_of(run), "build/exec 2, test/exec 3, test/exec 5", 7.0);
     });
 }
+
+#[test]
+fn it_has_every_part_of_a_long_chain() {
+    let link = |n: u32| format!("let n{n} = exec([\"c{n}_{{n{}}}\", \"works_ms=1000\"]) on one | count()\n", n - 1);
+    let links = String::from_iter((1..=30).map(link));
+    let program = format!(
+        r#"let one = pool(size: 1)
+        let n0 = range(1) | count()
+        {links}let last = exec(["last{{n30}}", "works_ms=1000"])"#
+    );
+    crate::story(&program).tell(|run| assert_eq!(path_of(run).floor_seconds.round(), 31.0));
+}

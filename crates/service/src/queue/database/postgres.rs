@@ -58,7 +58,14 @@ pub enum News<'a> {
 type Hear = Arc<dyn Fn(News<'_>) + Send + Sync>;
 
 /// The server that the latest of a replica's connections found to take writes.
-pub type Primary = Arc<parking_lot::Mutex<String>>;
+pub type Primary = Arc<parking_lot::Mutex<Sighting>>;
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Sighting {
+    server: String,
+    /// How often any connection has found the tables not whole. The heartbeat's may miss all of a quick restore.
+    breaks: u64,
+}
 
 #[derive(Clone)]
 pub enum Purpose {
@@ -85,7 +92,7 @@ pub struct Postgres {
     purpose: Purpose,
     runtime: Handle,
     /// Its own. One that no longer takes writes goes on answering reads, with old rows.
-    server: String,
+    sighting: Sighting,
     primary: Primary,
     /// Whether a database without a queue is to get one.
     if_empty: Result,
@@ -132,7 +139,7 @@ impl Postgres {
             address,
             purpose,
             if_empty,
-            server: String::new(),
+            sighting: Sighting::default(),
             primary,
             runtime: Handle::current(),
             link,
@@ -150,9 +157,11 @@ impl Postgres {
         };
         let link = self.within(CONNECT_TIME_MAX, connect)?.map_err(|error| unavailable(&with_advice(&error)))?;
         self.link = Ok(link).into();
+        let breaks = self.primary.lock().breaks;
         let server = self.set_up().and_then(|()| (self as &dyn Db).column(SERVER, &[]));
-        self.server = server.inspect_err(|error| self.link = Err(error.clone()).into())?.remove(0);
-        self.primary.lock().clone_from(&self.server);
+        let server = server.inspect_err(|error| self.link = Err(error.clone()).into())?.remove(0);
+        self.primary.lock().server.clone_from(&server);
+        self.sighting = Sighting { server, breaks };
         // New tables would clash with those of a backup that is about to be restored.
         self.if_empty = Err(unavailable("it has lost its tables. Restore its backup"));
         Ok(())
@@ -177,7 +186,7 @@ impl Postgres {
     fn time_if_whole(&self) -> Result<f64> {
         (self as &dyn Db).column(TIME_IF_WHOLE, &[])?.pop().ok_or_else(|| {
             // So the other connections are made anew too.
-            self.primary.lock().clear();
+            self.primary.lock().breaks += 1;
             unavailable(NOT_WHOLE)
         })
     }
@@ -340,7 +349,7 @@ impl Db for Postgres {
 
 impl Session for Postgres {
     fn begin(&mut self) -> Result {
-        if self.server != *self.primary.lock()
+        if self.sighting != *self.primary.lock()
             || !self.link.get_mut().as_ref().is_ok_and(|link| !link.client.is_closed())
         {
             self.connect()?;
