@@ -1,5 +1,5 @@
 # The image for the orchestrator, and the default one for engines. From the repository's root:
-#   docker build -f deploy/Dockerfile -t offshoot:0.5.0 .
+#   docker build -f deploy/Dockerfile -t offshoot:0.6.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

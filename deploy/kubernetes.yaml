@@ -60,7 +60,7 @@ spec:
       serviceAccountName: orchestrator
       containers:
         - name: orchestrator
-          image: offshoot:0.5.0
+          image: offshoot:0.6.0
           args:
             - orchestrator
             - --backend=kubernetes

@@ -17,13 +17,15 @@ pub enum Release {
     V0_3,
     #[serde(rename = "0.4.0")]
     V0_4,
-    #[default]
     #[serde(rename = "0.5.0")]
     V0_5,
+    #[default]
+    #[serde(rename = "0.6.0")]
+    V0_6,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_5;
+    pub const CURRENT: Self = Self::V0_6;
 
     /// That of a record which names none.
     pub fn unrecorded() -> Self {
@@ -44,6 +46,7 @@ impl Display for Release {
             Self::V0_3 => "0.3.0",
             Self::V0_4 => "0.4.0",
             Self::V0_5 => "0.5.0",
+            Self::V0_6 => "0.6.0",
         })
     }
 }
