@@ -5,6 +5,7 @@ use super::calls::FORMS;
 use super::declarations::Signature;
 use super::expressions::part_named;
 use super::operand::Operand;
+use super::order::ORDER_ARGUMENTS;
 use super::types::Ty;
 use crate::diagnostics::Span;
 use crate::editor::{Completion, CompletionKind, Meaning};
@@ -136,15 +137,19 @@ impl Checker<'_> {
                         checker.parameter(call, name).map(|it| (it.declaration, it.doc)).unwrap_or_default();
                     Completion { doc, ..completion(name, CompletionKind::Label, detail) }
                 };
-                names.iter().filter(is_free).map(label).collect()
+                let order = ORDER_ARGUMENTS.iter().map(|(name, _)| name).filter(|name| !names.contains(name));
+                let order = order.filter(|_| checker.treatment_named(&call.name).is_some());
+                names.iter().chain(order).filter(is_free).map(label).collect()
             });
         }
     }
 
     fn parameter(&self, call: &ast::Call, name: &str) -> Option<Meaning> {
+        let order = ORDER_ARGUMENTS.iter().find(|(own, _)| *own == name);
+        let order = order.map(|(_, doc)| Meaning { declaration: format!("{name}: [...]"), doc, definition: None });
         if let Some(place) = self.treatment_named(&call.name) {
             let signature = self.declarations.definitions[place.ok()?].signature.as_ref()?;
-            let own = signature.parameters.iter().find(|own| &*own.name.text == name)?;
+            let Some(own) = signature.parameters.iter().find(|own| &*own.name.text == name) else { return order };
             return Some(Meaning {
                 declaration: format!("{name}: {}", own.ty),
                 doc: "",
@@ -157,7 +162,7 @@ impl Checker<'_> {
                 let declaration = format!("{name}: {}", row.kind.described().replace('`', ""));
                 Some(Meaning { declaration, doc: row.doc, definition: None })
             }
-            None => self.callee(&call.name),
+            None => order.filter(|_| name == "beside").or_else(|| self.callee(&call.name)),
         }
     }
 

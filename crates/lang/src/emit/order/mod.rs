@@ -1,0 +1,91 @@
+//! Finds each check that comes neither before a `once` command nor behind it.
+//!
+//! It follows connections through every call, and knows nothing of how they were written. It adds no wait. Where it can't
+//! show an order it finds none, so a gap here, or in what `after` waits for, costs a refusal and never a deployment.
+
+mod facts;
+mod reading;
+mod tracing;
+
+use super::wiring::Wiring;
+use super::{Symbol, walk};
+use facts::Set;
+use offshoot_graph::{Expr, Function, GraphId, Node, Op};
+use offshoot_treatment::{Hidden, Registry};
+use tracing::Step;
+
+const WORK_MAX: usize = 20_000_000;
+
+/// Some nodes, with all that is inside them.
+#[derive(Clone, Default)]
+pub struct Steps {
+    outputs: Vec<Symbol>,
+    bodies: Vec<GraphId>,
+}
+
+impl Steps {
+    pub fn of(nodes: &[Node]) -> Self {
+        let outputs = nodes.iter().filter_map(|node| node.outputs.first().copied()).collect();
+        Self { outputs, bodies: nodes.iter().flat_map(|node| walk::bodies(&node.op)).collect() }
+    }
+
+    fn has(&self, step: &Step) -> bool {
+        step.symbol.is_some_and(|it| self.outputs.contains(&it))
+            || step.around.iter().any(|it| self.bodies.contains(it))
+    }
+}
+
+/// A command or call with `beside`, and one `let` that it names.
+pub struct Beside(pub Steps, pub Steps);
+
+pub struct Stray {
+    pub once: Option<Symbol>,
+    pub check: Option<Symbol>,
+    /// Whether the command reads from the check, and waits only for the start of that.
+    pub is_read: bool,
+}
+
+/// Whether it could turn a value down. Arithmetic isn't written for that.
+pub fn is_test(expr: &Expr) -> bool {
+    use Function::{Abs, Ceil, Floor, Round, Sum};
+    let blank = |arg: &Expr| if matches!(arg, Expr::Const(_)) { arg.clone() } else { Expr::Var(0) };
+    let own = match expr {
+        Expr::Call(Abs | Ceil | Floor | Round | Sum, _) => false,
+        Expr::Call(function, args) => Expr::Call(*function, args.iter().map(blank).collect()).can_fail(),
+        _ => matches!(expr, Expr::Index(..)),
+    };
+    own || expr.children().into_iter().any(is_test)
+}
+
+/// Whether it is a built-in that could turn its input down. Those that only pack it aren't written for that.
+pub fn rejects_input(op: &Op, registry: &Registry) -> bool {
+    match op {
+        Op::Builtin { name, .. } if matches!(&**name, "file" | "tar" | "to_json" | "under") => false,
+        Op::Builtin { .. } if Hidden::of(op).is_some() => false,
+        Op::Builtin { lambdas, .. } if !lambdas.is_empty() => lambdas.iter().any(is_test),
+        _ => registry.can_reject(op, None),
+    }
+}
+
+/// The first for each `once` command. Gives `None` if the program is too large to tell.
+pub fn stray_checks(wiring: &Wiring, registry: &Registry, main: GraphId, besides: &[Beside]) -> Option<Vec<Stray>> {
+    let steps = tracing::steps_of(wiring, registry, main)?;
+    let onces = Set::of((0..steps.len()).filter(|&at| steps[at].is_once));
+    ((onces.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
+    let members = |side: &Steps| Set::of((0..steps.len()).filter(|&at| side.has(&steps[at])));
+    let pairs = Vec::from_iter(besides.iter().map(|it| (members(&it.0), members(&it.1))));
+    let stray_for = |(place, once): (usize, &Step)| {
+        let sides = pairs.iter().flat_map(|(one, other)| [(one, other), (other, one)]);
+        let beside = sides.filter(|(own, _)| own.has(place)).fold(Set::default(), |all, (_, other)| all.or(other));
+        // What follows one of two deployments is no gate for the other.
+        let companions = beside.and(&onces).or(&Set::of([place]));
+        let is_stray = |&(at, check): &(usize, &Step)| {
+            let is_apart = || check.conditions.iter().any(|it| once.conditions.contains(&it.opposite()));
+            let is_behind = || check.behind.meets(&companions);
+            check.is_check && !(once.before.has(at) || beside.has(at) || is_behind() || is_apart())
+        };
+        let (at, check) = steps.iter().enumerate().find(is_stray)?;
+        Some(Stray { once: once.symbol, check: check.symbol, is_read: once.read.has(at) })
+    };
+    Some(steps.iter().enumerate().filter(|(_, step)| step.is_once).filter_map(stray_for).collect())
+}
