@@ -196,6 +196,8 @@ def _write_for(release: str, workload: Workload, must_resume: bool) -> str:
     workload.program = Path(workload.program.name)
     files[str(workload.program)] = text
     for name in files:
+        # It changes no graph.
+        files[name] = re.sub(r",\s*beside: \[[^]]*\]", "", files[name])
         if release in _BEFORE_0_3:
             files[name] = re.sub(r',\s*emit_when: "\w+"', "", files[name]).replace('"$OFFSHOOT_EMIT"', "/dev/null")
         if release == "e4f34fd" and must_resume:

@@ -16,6 +16,10 @@ OPTIONS = {
 }
 # Starts the name of a command with `duplicate`, which may have two attempts at once.
 RACED = "raced_"
+# A built-in takes no `beside`, and a call does.
+UNPACKERS = """treatment unzstd_beside(data: Stream<Byte>) -> Stream<Byte> { data | unzstd() }
+treatment untar_beside(data: Stream<Byte>) -> Stream<File> { data | untar() }
+"""
 INPUT = "".join(f"input {n} {'x' * (n % 90)}\n" for n in range(6000)).encode()
 
 
@@ -45,6 +49,7 @@ class Stream:
 @dataclass(frozen=True)
 class Scope:
     names: tuple[str, ...] = ()
+    lets: tuple[str, ...] = ()
     item: str = ""
     loops: int = 0
     depth: int = 0
@@ -76,6 +81,10 @@ class Generator:
             places += [f" on pool(size: {self.random.randint(1, 2)}, slots: {self.random.randint(1, 2)})"] * 4
         return self.random.choice(places) if scope.depth < 3 else ""
 
+    def beside(self, scope: Scope) -> str:
+        """Every check names the steps before it, so that `once` commands may run beside them all."""
+        return f"beside: [{', '.join(scope.lets)}]" if self.has_once else ""
+
     def leaf(self, scope: Scope) -> Stream:
         if scope.names and self.random.random() < 0.85:
             return named(self.random.choice(scope.names + scope.names[-1:] * 2))
@@ -93,6 +102,7 @@ class Generator:
             more += f", after: [{self.leaf(scope).text} | count()]"
         if mode in ("plain", "repeatable", "flaky") and self.random.random() < 0.3:
             more += self.random.choice([", duplicate: true", ", freeze: false", ", cache: true", ", timeout: 10m"])
+        more += f", {self.beside(scope)}" * self.has_once
         name = RACED * ("duplicate" in more) + name
         way = self.random.choice(["stdin", "stdin", "stdin", "files", "pipes"] + ["shared"] * (not scope.loops))
         given = {"stdin": source.text, "pipes": f"(given: {source.text})"}.get(way, f'{source.text} | file("given")')
@@ -122,6 +132,7 @@ class Generator:
 
     def builtin(self, scope: Scope) -> Stream:
         a, b, n = self.leaf(scope), self.leaf(scope), self.random.choice([1, 3, 700])
+        unzstd, untar = (f"{name}{'_beside' * self.has_once}({self.beside(scope)})" for name in ("unzstd", "untar"))
 
         def pairs(frame: Frame) -> bytes:
             both = zip(a.value(frame).splitlines(), b.value(frame).splitlines(), strict=False)
@@ -129,9 +140,9 @@ class Generator:
 
         return self.random.choice(
             [
-                Stream(f"({a.text} | zstd(1){self.place(scope)} | unzstd(){self.place(scope)})", a.value),
+                Stream(f"({a.text} | zstd(1){self.place(scope)} | {unzstd}{self.place(scope)})", a.value),
                 Stream(f"({a.text} | xor(7){self.place(scope)} | xor(7))", a.value),
-                Stream(f"({a.text} | chunks(70000) | tar() | untar(){self.place(scope)} | each(f => f.data))", a.value),
+                Stream(f"({a.text} | chunks(70000) | tar() | {untar}{self.place(scope)} | each(f => f.data))", a.value),
                 Stream(f"(concat({a.text}, {b.text}){self.place(scope)})", lambda f: a.value(f) + b.value(f)),
                 Stream(
                     f"(zip({a.text} | lines(), {b.text} | lines()) | map(p => p.left + p.right) | unlines())", pairs
@@ -152,7 +163,7 @@ class Generator:
         caught, mode, result = self.random.random() < 0.7, self.random.choice(["luck", "luck", "fail"]), self.name("t")
         name, command = self.command(scope, mode, "" if caught else ", check: [0, 1]")
         output = self.name("v")
-        inner = replace(scope, names=(*scope.names, output))
+        inner = replace(scope, names=(*scope.names, output), lets=(*scope.lets, result))
         sides = self.block(inner, 1), self.block(inner, 1)
 
         def value(frame: Frame) -> bytes:
@@ -233,7 +244,7 @@ class Generator:
         for position in range(length):
             name = self.name("v")
             steps.append((name, self.step(scope)))
-            scope = replace(scope, names=(*scope.names, name))
+            scope = replace(scope, names=(*scope.names, name), lets=(*scope.lets, name))
             if scope.effects and (position < length - 1 or self.random.random() < 0.3):
                 steps.append((self.name("s"), self.sink(scope, named(name))))
 
@@ -255,6 +266,7 @@ class Program:
             "treatment main() {\nlet workers = pool(size: 2, slots: 2)\n"
             + "let given = stdin()\n" * generator.has_stdin
             + f"let all = {self.body.text}\nall | stdout()\n}}\n"
+            + UNPACKERS * generator.has_once
             + "treatment finally(status: String) {\n"
             + f"sh('''echo \"$EPOCHREALTIME finally $STATUS ran 0\" >> {trace}''', env: {{ STATUS: status }})\n}}\n"
         )

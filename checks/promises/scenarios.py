@@ -19,7 +19,7 @@ SINKS = """
     data | write("out/written")
     data | append("out/appended")
     data | chunks(1MiB) | write_files("out/tree")
-    data | sh('''echo >> @HERE/starts; cat''', once: true) on engine() | write("out/once")
+    let effect = data | sh('''echo >> @HERE/starts; cat''', once: true, beside: [data]) on engine() | write("out/once")
 """
 
 
@@ -99,11 +99,11 @@ def damaged_state(lab: Lab) -> None:
     """Damages each file of a killed run in turn. If that is refused, it mends the file and resumes again."""
     data = make_input(2)
     body = f"""{SINKS}
-        let stored = data | sh('''cat''', once: true)
+        let stored = data | sh('''cat''', once: true, beside: [data, effect])
         let kept = stored | write("out/kept")
-        let gate = sh('''{GATE}''', after: [kept])
+        let gate = sh('''{GATE}''', after: [kept], beside: [effect])
         data | write("out/staged", after: [gate])
-        stored | sh('''cat''', after: [gate]) | write("out/late")"""
+        stored | sh('''cat''', after: [gate], beside: [effect]) | write("out/late")"""
     for turn in range(40):
         os.mkdir(str(turn))
         os.chdir(str(turn))

@@ -61,8 +61,9 @@ fn the_queue_of_0_2_0_moves_whole_although_the_first_try_is_cut_short() {
 const PROGRAM: &str = r#"treatment main(gate: String, key: Secret) {
     let first = read("input") | sh('''echo >> "$G.once"; echo noted >&2; cat''', env: { G: gate }, once: true) | write("a")
     let tests = sh('''test -e "$G.pass"''', env: { G: gate }, after: [first])
-    sh('''echo >> "$G.once"; echo ${#K}''', env: { G: gate, K: key }, once: true, after: [tests]) | write("b")
-    sh("echo printed", after: [tests]) | stdout()
+    let printed = sh("echo printed", after: [tests]) | stdout()
+    sh('''echo >> "$G.once"; echo ${#K}''', env: { G: gate, K: key }, once: true, after: [tests], beside: [printed])
+        | write("b")
 }"#;
 
 fn submit(service: &Service, gate: &str, options: &[&str], code: i32) -> String {

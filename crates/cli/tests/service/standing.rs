@@ -149,7 +149,7 @@ fn a_bucket_is_a_witness_of_what_a_disk_that_is_rolled_back_has_lost() {
 fn a_copy_asks_for_no_approval_and_runs_nothing_until_it_is_resumed() {
     for restore in [PUT_FOLDER_BACK, COPY_OVER_FOLDER] {
         let mut service = Service::new(&[]);
-        service.write("p.flow", &DEPLOY.replacen("after: [tests]", r#"after: [approval("go")]"#, 1));
+        service.write("p.flow", &DEPLOY.replacen("after: [tests]", r#"after: [tests, approval("go")]"#, 1));
         let id = deploy(&service, "a", &[]);
         await_waiting(&service, &id);
         restart(&mut service, BACK_UP, &[]);

@@ -74,8 +74,7 @@ fn a_team_keeps_to_its_limit_while_others_pass_it() {
 #[test]
 fn no_run_has_more_than_the_operators_caps() {
     let service = Service::new(&["--memory-max", "64MiB", "--spool-max", "1MiB"]);
-    let program =
-        r#"treatment main() { let kept = random_bytes(300MB) | exec(["cat"]); kept | exec(["wc"], once: true) }"#;
+    let program = r#"treatment main() { let kept = random_bytes(300MB) | exec(["cat"]); kept | exec(["wc"], once: true, beside: [kept]) }"#;
     service.write("p.flow", program);
     assert_contains(service.command(&["submit", "p.flow", "--memory", "65MiB"], 2).1, "--memory-max");
     let mut submission = service.submission("a");

@@ -158,9 +158,15 @@ impl Generated {
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut generated = draw(seed, recipe);
     // A real run passes every lint, and whether one allows `check: false` depends on all the readers.
-    let is_doubtful = |errors: offshoot_lang::Diagnostics| errors.to_string().contains("is stopped with its readers");
-    if recipe.real_commands && crate::scenario::compile_new(&generated.text).is_err_and(is_doubtful) {
+    let is_refused = |text: &str, why: &str| {
+        recipe.real_commands && crate::scenario::compile_new(text).is_err_and(|it| it.to_string().contains(why))
+    };
+    if is_refused(&generated.text, "is stopped with its readers") {
         generated.text = generated.text.replace("check: false", "check: [0, 1]");
+    }
+    // Only a command or a call can say `beside`, so a later built-in may still be refused beside a `once`.
+    while is_refused(&generated.text, "`once` command could start") {
+        generated.text = generated.text.replacen("once: true", "once: false", 1);
     }
     generated
 }

@@ -61,6 +61,8 @@ pub struct Scope {
     pub on_failure: OnFailure,
     /// Whether it is inside an `each` with `stop_early`.
     pub is_search: bool,
+    /// The `let`s in sight that hold steps.
+    pub steps: Vec<String>,
 }
 
 impl Scope {
@@ -77,6 +79,7 @@ impl Scope {
             pool: None,
             on_failure: OnFailure::EndRun,
             is_search: false,
+            steps: Vec::new(),
         }
     }
 
@@ -111,6 +114,7 @@ impl Generator {
         let name = self.name("v");
         scope.lines.push(format!("let {name} = {expression}"));
         self.generated.lets.push(name.clone());
+        scope.steps.extend(["exec(", "sh(", " | "].iter().any(|it| expression.contains(it)).then(|| name.clone()));
         self.steps_left = self.steps_left.saturating_sub(scope.copies);
         name
     }

@@ -245,7 +245,7 @@ fn the_attempt_that_passes_is_kept_whatever_surrounds_it() {
         (format!("{flaky} on engine() | stdout()"), ""),
         (format!("let tried = try {{ {flaky} }}; if tried.ok {{}}; tried.stdout | stdout()"), ""),
         (format!("range(1) | each(n => {flaky} on pool(size: 1)) | stdout()"), "--keep-going"),
-        (format!("{flaky} on engine() | sh('''cat''', once: true) | stdout()"), ""),
+        (format!("let it = {flaky} on engine(); it | sh('''cat''', once: true, beside: [it]) | stdout()"), ""),
         (
             format!(
                 "let saved = {flaky} | write(\"a\")\nsh('''cat \"$UP/a\"''', env: {{ UP: up }}, after: [saved]) | stdout()"

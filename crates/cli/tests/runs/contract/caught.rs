@@ -56,7 +56,7 @@ fn a_command_that_fails_in_a_search_gives_nothing_that_lasts_and_runs_again() {
         let body = format!(
             r#"let found = {search} | lines() | first()
             found | bytes() | write("release")
-            found | bytes() | exec(["cat"], once: true) | write("deployed")"#
+            found | bytes() | exec(["cat"], once: true, beside: [found]) | write("deployed")"#
         );
         let failed = folder.start_body(&body, options).ends("failed");
         failed.assert_says("status 1");

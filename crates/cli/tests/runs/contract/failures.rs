@@ -64,9 +64,9 @@ fn a_failed_test_keeps_its_reports_and_a_skipped_write_leaves_no_file() {
         }
         tests.files | write_files("reports")
         tests.stdout | write("log")
-        if tests.ok { sh('''tally deploy''', once: true) } 
+        let deploy = if tests.ok { sh('''tally deploy''', once: true) }
         let passed = if tests.ok { tests.stdout } else { fail("the tests are red") }
-        passed | exec(["cat"]) on engine() | write("skipped")"#;
+        passed | exec(["cat"], beside: [deploy]) on engine() | write("skipped")"#;
     let ended = folder.start_body(body, "").ends("failed");
     ended.assert_says("the tests are red");
     folder.resume(&ended.state, "").ends("failed").assert_says("the tests are red");

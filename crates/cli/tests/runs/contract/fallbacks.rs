@@ -39,7 +39,7 @@ fn one_that_is_needed_does() {
 #[test]
 fn a_command_or_treatment_on_the_right_starts_only_if_it_is_needed() {
     let program = r#"
-        treatment ran(name: String) -> Bool { exec(["tally", name], once: true) on engine().status == 0 }
+        treatment ran(name: String) -> Bool { exec(["tally", name], once: true, check: false) on engine().status == 0 }
         treatment is_even(n: Int) -> Bool { n == 0 || !is_even(n - 1) }
         treatment main() {
             let red = sh('''exit 1''', check: false).status == 0

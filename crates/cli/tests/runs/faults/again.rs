@@ -7,8 +7,8 @@ fn no_once_command_starts_while_another_still_needs_its_name_given() {
     let folder = Folder::new();
     let body = r#"
         let slow = sh('''[ ! -e "$LC_TEST_FOLDER/resumed" ] || hold slow; seq 200000''', repeatable: true)
-        let early = exec(["hold", "early"], once: true)
-        let late = slow | sh("hold late; cat > /dev/null", once: true)"#;
+        let early = exec(["hold", "early"], once: true, beside: [slow])
+        let late = slow | sh("hold late; cat > /dev/null", once: true, beside: [slow, early])"#;
     let mut run = folder.start_body(body, "");
     ["early", "late"].into_iter().for_each(|name| run.until_held(name, 1));
     let (state, _) = run.crash();
@@ -61,7 +61,7 @@ fn a_replay_for_one_reader_on_resume_does_not_restart_the_run_for_another() {
         } on engine()
         sent | append("sent")
         sent | chunks(150) | each(p => p.data | sh("[ $(tally pack) != 2 ] || hold pack-2; cat")) | write("packed")
-        sh("hold other")"#;
+        sh("hold other", beside: [sent])"#;
     let mut run = folder.start_body(body, "");
     ["item-8", "pack-2", "other"].into_iter().for_each(|name| run.until_held(name, 1));
     run.until("the sink has got ahead", |events| events.received("sent") == 350 && events.acknowledged("sent") == 150);

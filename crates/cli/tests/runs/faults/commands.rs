@@ -206,7 +206,7 @@ fn a_once_command_is_not_spent_while_it_waits_for_its_input() {
         let folder = Folder::new();
         let body = format!(
             r#"let build = sh('''hold built; echo app | tee app''', keep: ["app"])
-            sh('''tally deployed; cat app 2> /dev/null || cat''', {input}, once: true) on engine() | write("out")"#
+            sh('''tally deployed; cat app 2> /dev/null || cat''', {input}, once: true, beside: [build]) on engine() | write("out")"#
         );
         let mut run = folder.start_body(&body, "");
         run.until_held("built", 1);
@@ -225,7 +225,7 @@ fn a_once_command_and_what_fed_it_outlive_their_engine_and_the_root() {
     let body = r#"
         {
             let build = sh('''tally build; head -c 99999 /dev/urandom''')
-            let deployed = build | sh('''tally deploy > /dev/null; cat''', once: true)
+            let deployed = build | sh('''tally deploy > /dev/null; cat''', once: true, beside: [build])
             build | write("built")
             deployed | sh('''cat > kept; hold go; cat kept''') | write("deployed")
         } on engine()"#;

@@ -249,8 +249,9 @@ fn resume_waits_for_an_input_that_is_slow_to_begin_until_it_is_stopped() {
 #[test]
 fn a_once_command_leaves_the_last_place_to_its_input_beside_an_unrelated_stdin() {
     let body = r#"
-        sh("hold source; echo x", repeatable: true) | lines() | each(line => bytes(line) | gzip() on engine())
-            | sh("gunzip", once: true) on engine() | write("out")
+        let source = sh("hold source; echo x", repeatable: true)
+        source | lines() | each(line => bytes(line) | gzip() on engine())
+            | sh("gunzip", once: true, beside: [source]) on engine() | write("out")
         stdin() | write("notes")"#;
     let folder = Folder::new();
     let mut run = folder.start_body(body, "--capacity 1");
@@ -268,9 +269,12 @@ fn a_once_command_asks_its_question_before_the_answer_comes() {
         "bytes(stdin() | lines() | first())",
         "stdin() | lines() | unlines() on engine()",
     ];
-    for answer in answers.into_iter().flat_map(|it| [it.into(), format!("let answer = {it}\nanswer")]) {
+    // The second is a check that could still fail, which needs a name.
+    let unnamed = answers.into_iter().filter(|it| !it.contains("head")).map(|it| (it.to_owned(), ""));
+    let named = answers.map(|it| (format!("let answer = {it}\nanswer"), ", beside: [answer]"));
+    for (answer, beside) in unnamed.chain(named) {
         let folder = Folder::new();
-        let body = format!("{answer} | sh('''hold question; head -c 3''', once: true) on engine() | stdout()");
+        let body = format!("{answer} | sh('''hold question; head -c 3''', once: true{beside}) on engine() | stdout()");
         let mut run = folder.start_body(&body, "");
         run.until_held("question", 1);
         folder.release("question");

@@ -52,10 +52,11 @@ fn a_once_command_that_has_exited_is_saved_though_the_run_fails_meanwhile() {
     let body = r#"
         let service = '''trap 'hold stopping; exit' TERM; touch "$LC_TEST_FOLDER/up"; sleep 1000 & wait'''
         let ready = '''test -e "$LC_TEST_FOLDER/up"'''
-        sh('''tally deploy > /dev/null; echo deployed''',
+        let deploy = sh('''tally deploy > /dev/null; echo deployed''',
             once: true, services: (database: (run: ["bash", "-c", service], ready: ["sh", "-c", ready]))) | write("out")
-        sh('''hold test; [ -e "$LC_TEST_FOLDER/fixed" ]''')
-        sh('''trap 'release stopping; exit' TERM; [ -e "$LC_TEST_FOLDER/fixed" ] || { hold witness & wait; }''')"#;
+        sh('''hold test; [ -e "$LC_TEST_FOLDER/fixed" ]''', beside: [deploy])
+        sh('''trap 'release stopping; exit' TERM; [ -e "$LC_TEST_FOLDER/fixed" ] || { hold witness & wait; }''',
+            beside: [deploy])"#;
     let mut run = folder.start_body(body, "--grace 60s");
     run.until_held("stopping", 1);
     run.until_held("witness", 1);

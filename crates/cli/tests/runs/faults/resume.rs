@@ -220,7 +220,7 @@ fn a_repeatable_command_that_runs_again_is_compared_by_its_output_and_not_by_its
     let folder = Folder::new();
     let body = r#"
         let build = sh('''date +%N >&2; seq $(cat "$LC_TEST_FOLDER/tool") 9000000''', repeatable: true) on engine()
-        let test = build | sh("cat > /dev/null", once: true)
+        let test = build | sh("cat > /dev/null", once: true, beside: [build])
         let gate = sh('''test -e "$LC_TEST_FOLDER/go"''', after: [test])
         build | sh("tally deploy; cat > /dev/null", after: [gate], once: true)"#;
     folder.write("tool", "1");

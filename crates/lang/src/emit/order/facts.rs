@@ -13,16 +13,8 @@ impl Set {
         })
     }
 
-    pub fn len(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
-    }
-
     pub fn has(&self, step: usize) -> bool {
         self.0.get(step / 64).is_some_and(|word| word >> (step % 64) & 1 == 1)
-    }
-
-    pub fn meets(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).any(|(a, b)| a & b != 0)
     }
 
     pub fn or(&self, other: &Self) -> Self {

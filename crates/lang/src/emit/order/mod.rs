@@ -70,22 +70,19 @@ pub fn rejects_input(op: &Op, registry: &Registry) -> bool {
 /// The first for each `once` command. Gives `None` if the program is too large to tell.
 pub fn stray_checks(wiring: &Wiring, registry: &Registry, main: GraphId, besides: &[Beside]) -> Option<Vec<Stray>> {
     let steps = tracing::steps_of(wiring, registry, main)?;
-    let onces = Set::of((0..steps.len()).filter(|&at| steps[at].is_once));
+    let onces = Vec::from_iter(steps.iter().enumerate().filter(|(_, step)| step.is_once));
     ((onces.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
     let members = |side: &Steps| Set::of((0..steps.len()).filter(|&at| side.has(&steps[at])));
     let pairs = Vec::from_iter(besides.iter().map(|it| (members(&it.0), members(&it.1))));
     let stray_for = |(place, once): (usize, &Step)| {
         let sides = pairs.iter().flat_map(|(one, other)| [(one, other), (other, one)]);
         let beside = sides.filter(|(own, _)| own.has(place)).fold(Set::default(), |all, (_, other)| all.or(other));
-        // What follows one of two deployments is no gate for the other.
-        let companions = beside.and(&onces).or(&Set::of([place]));
         let is_stray = |&(at, check): &(usize, &Step)| {
             let is_apart = || check.conditions.iter().any(|it| once.conditions.contains(&it.opposite()));
-            let is_behind = || check.behind.meets(&companions);
-            check.is_check && !(once.before.has(at) || beside.has(at) || is_behind() || is_apart())
+            check.is_check && !(once.before.has(at) || beside.has(at) || check.behind.has(place) || is_apart())
         };
         let (at, check) = steps.iter().enumerate().find(is_stray)?;
         Some(Stray { once: once.symbol, check: check.symbol, is_read: once.read.has(at) })
     };
-    Some(steps.iter().enumerate().filter(|(_, step)| step.is_once).filter_map(stray_for).collect())
+    Some(onces.into_iter().filter_map(stray_for).collect())
 }

@@ -1,7 +1,7 @@
 //! How much of a stream has been read when its reader gives something.
 
 use crate::emit::Symbol;
-use crate::emit::wiring::{Wiring, stops_reading};
+use crate::emit::wiring::{Definition, Wiring, stops_reading};
 use offshoot_graph::{Expr, Node, Op, Value};
 use std::collections::{HashMap, HashSet};
 
@@ -21,6 +21,20 @@ pub fn had_before_giving(node: &Node) -> Had {
         | "enumerate" | "filter" | "first" | "flatten" | "gunzip" | "inside" | "lines" | "map" | "parse_csv"
         | "parse_json" | "skip" | "to_json" | "under" | "unlines" | "untar" | "unzstd" | "xor" => Had::Start,
         _ => Had::Nothing,
+    }
+}
+
+/// Whether the stream surely has an item.
+pub fn has_items(wiring: &Wiring, stream: Symbol) -> bool {
+    let Some(Definition::Output(Node { op: Op::Builtin { name, .. }, args, .. }, _)) = wiring.definitions.get(&stream)
+    else {
+        return false;
+    };
+    match (&**name, &args[..]) {
+        ("range", [Expr::Const(Value::Int(count))]) => *count > 0,
+        ("items", [Expr::List(items)]) => !items.is_empty(),
+        ("items", [Expr::Const(Value::List(items))]) => !items.is_empty(),
+        _ => false,
     }
 }
 

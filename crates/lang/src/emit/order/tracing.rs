@@ -1,7 +1,7 @@
 //! Walks a program through every call, and lists its checks and `once` commands with what comes before each.
 
 use super::facts::{Facts, Set};
-use super::reading::{Had, Readers, had_before_giving};
+use super::reading::{Had, Readers, had_before_giving, has_items};
 use super::{WORK_MAX, is_test, rejects_input};
 use crate::emit::wiring::{Wiring, awaited, stops_reading};
 use crate::emit::{Owner, Symbol, walk};
@@ -247,10 +247,12 @@ impl Tracer<'_> {
         let start = start.or(&if is_linked { items.after_end() } else { items.after_start() });
         let (outputs, own) = self.body(node, body, outer, start.clone())?;
         let is_cut_off = self.wiring.builder.owner(body) == Owner::Search && self.readers.is_cut_off(node);
-        // There may be no items, so what the body waits for outside itself tells nothing.
+        let has_items = has_items(self.wiring, node.inputs[0]);
         let joined = |(inside, _): Known| {
             let carried = if is_cut_off { inside.begun.and(&own) } else { Set::default() };
-            let (ended, behind) = (inside.ended.and(&own), inside.behind.or(&own));
+            // Without items, what the body waits for outside itself tells nothing.
+            let ended = if has_items { inside.ended } else { inside.ended.and(&own) };
+            let behind = inside.behind.or(&own);
             Facts { ended, carried, behind, ..Facts::default() }.or(&items.by_end()).or(&start)
         };
         Some(outputs.into_iter().map(joined).collect())
