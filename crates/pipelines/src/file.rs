@@ -186,10 +186,7 @@ impl Entry {
             Some(kinds) => kinds.iter().map(|it| checked(it, kind)).collect::<Result<_, _>>()?,
             None => Vec::from_iter([Kind::Push].into_iter().chain(forge.map(|_| Kind::PullRequest))),
         };
-        let branch = |name: &String| {
-            let is_plain = !name.is_empty() && !name.starts_with("refs/") && !name.contains(['?', '[', ' ', '^']);
-            require(is_plain, "a branch is a name such as `main`, in which only `*` is special").map(|()| name.clone())
-        };
+        let branch = |pattern: &String| check_branch(pattern).map(|()| pattern.clone());
         let zone =
             if_given(&self.time_zone, |zone| zone.parse().map_err(|_| "expected a zone such as Europe/Berlin".into()))?;
         let poll = if_given(&self.poll, |time| {
@@ -229,6 +226,16 @@ pub(crate) fn read_key(path: &Path) -> Result<String> {
     let text = offshoot_run::secrets::read_text(&format!("file:{}", path.display()), Path::new(""))?;
     require(!text.trim().contains(char::is_control), &format!("`{}` must have one line", path.display()))?;
     Ok(text.trim().into())
+}
+
+/// Refuses what other systems' patterns and lists mean something by, and what no branch can match.
+fn check_branch(pattern: &str) -> Result {
+    let is_foreign = |it: char| "?[]^$~:\\{}()|,".contains(it) || it.is_whitespace() || it.is_control();
+    let is_plain = !pattern.starts_with('!')
+        && !pattern.starts_with("refs/")
+        && !pattern.contains(is_foreign)
+        && pattern.split('/').all(|part| !part.is_empty() && !part.starts_with('.'));
+    require(is_plain, "a branch is a name such as `main`, in which only `*` is special. List each one that is wanted")
 }
 
 fn matches(pattern: &str, name: &str) -> bool {
@@ -321,6 +328,12 @@ pub(crate) mod tests {
             ("options = { cache-scope = \"main\" }", "the service chooses"),
             ("options = { memory = \"lots\" }", "lots"),
             ("branches = [\"refs/heads/main\"]", "a name such as"),
+            ("branches = ['*', '!dependabot/*']", "a name such as"),
+            ("branches = ['{main,dev}']", "a name such as"),
+            ("branches = ['main,dev']", "a name such as"),
+            ("branches = ['main|dev']", "a name such as"),
+            ("branches = ['release/.*']", "a name such as"),
+            ("branches = ['release/']", "a name such as"),
             ("name = \"twice\"", "duplicate"),
         ] {
             let error = read(&format!("{LEAST}\n{line}\n")).unwrap_err();

@@ -11,6 +11,9 @@ use std::path::{Path, PathBuf};
 /// They would make an archive differ from a checkout.
 const ATTRIBUTES: &str = "* -export-ignore -export-subst\n";
 
+/// In a mirror, the ref that `HEAD` named in the last listing.
+const DEFAULT_FILE: &str = "default-ref";
+
 #[derive(Default)]
 pub struct Listing {
     /// The ref that `HEAD` names.
@@ -56,7 +59,23 @@ impl Mirror {
                 _ => {}
             }
         }
+        self.note_default(&listing);
         Ok(listing)
+    }
+
+    /// A note that can't be renewed is removed, so that the server is asked.
+    fn note_default(&self, listing: &Listing) {
+        let (path, name) = (self.folder.join(DEFAULT_FILE), listing.default.as_deref().unwrap_or_default());
+        let line = format!("{name}\n");
+        if !fs::read(&path).is_ok_and(|noted| noted == line.as_bytes()) && fs::write(&path, line).is_err() {
+            _ = fs::remove_file(path);
+        }
+    }
+
+    /// The default ref as it was last listed, if that is known. It is empty if there was none.
+    pub fn last_default(mirrors: &Path, pipeline: &Pipeline) -> Option<String> {
+        let line = fs::read_to_string(mirrors.join(pipeline.key()).join(DEFAULT_FILE)).ok()?;
+        line.strip_suffix('\n').map(String::from)
     }
 
     /// Of a commit that it has, with all its history.

@@ -68,10 +68,12 @@ pub fn serve(mut options: ServeOptions, registry: Registry, ready: impl FnOnce(&
             teams::check_at_start(&tokens, &queue.options)?;
             log!("the token is in {}", own.display());
         }
-        let teams = Teams::of(&tokens, &queue).await?;
+        let tokens = Arc::new(tokens);
+        let teams = Teams::of(tokens.clone(), &queue).await?;
+        queue.teams.get_or_init(|| teams);
         queue.start_pipelines().await;
         ready(&listener.url());
-        listener.serve(App::new(Runs::Queue(queue), tokens, teams, registry, executable).behind(proxy)).await
+        listener.serve(App::new(Runs::Queue(queue), tokens, registry, executable).behind(proxy)).await
     })
 }
 
@@ -82,13 +84,7 @@ pub fn view(state: &Path, port: u16, registry: Registry, ready: impl FnOnce(&str
         let (mut tokens, token) = (Tokens::default(), new_token()?);
         tokens.grant(Right::Read, &token);
         let folder = RunFolder::of_state(state).map_err(Error::cannot("find the working directory"))?;
-        let app = App::new(
-            Runs::One { state: state.into(), folder },
-            tokens,
-            Teams::default(),
-            registry.into(),
-            executable()?,
-        );
+        let app = App::new(Runs::One { state: state.into(), folder }, tokens.into(), registry.into(), executable()?);
         ready(&format!("{}/#token={token}", listener.url()));
         listener.serve(app).await
     })

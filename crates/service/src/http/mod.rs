@@ -27,7 +27,6 @@ use crate::Error;
 use crate::model::Problem;
 use crate::runs::Runs;
 use crate::sign_in::Proxy;
-use crate::teams::Teams;
 use crate::tokens::{Holder, Listed, Right, Tokens};
 use axum::extract::{DefaultBodyLimit, RawPathParams, Request, State};
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, header};
@@ -60,9 +59,8 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
 
 pub struct App {
     runs: Runs,
-    tokens: Tokens,
+    tokens: Arc<Tokens>,
     proxy: Option<Proxy>,
-    teams: Teams,
     registry: Arc<Registry>,
     growth: growth::Growth,
     executable: PathBuf,
@@ -77,13 +75,12 @@ pub struct App {
 type Shared = State<Arc<App>>;
 
 impl App {
-    pub fn new(runs: Runs, tokens: Tokens, teams: Teams, registry: Arc<Registry>, executable: PathBuf) -> Self {
+    pub fn new(runs: Runs, tokens: Arc<Tokens>, registry: Arc<Registry>, executable: PathBuf) -> Self {
         let [writes, inspections] = [WRITES_AT_ONCE_MAX, INSPECTIONS_AT_ONCE_MAX].map(Semaphore::new);
         Self {
             runs,
             tokens,
             proxy: None,
-            teams,
             registry,
             growth: Default::default(),
             executable,
@@ -169,7 +166,7 @@ async fn admit(State(app): Shared, mut request: Request, next: Next) -> Response
     };
     let is_write = ![Method::GET, Method::HEAD].contains(request.method());
     let holder = match &app.runs {
-        Runs::Queue(queue) => match app.teams.holder(listed, &app.tokens, queue).await {
+        Runs::Queue(queue) => match queue.teams.wait().holder(listed, queue).await {
             Ok(Ok(holder)) => holder,
             Ok(Err(why)) => return problem(StatusCode::FORBIDDEN, why),
             Err(error) => return error.into_response(),

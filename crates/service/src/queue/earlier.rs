@@ -65,8 +65,8 @@ impl Queue {
             earlier.group = None;
             earlier.options.remove("cache-scope");
         }
-        // Other parameters could send a secret anywhere.
-        let mut kept = if run.owner == owner.name {
+        // Other parameters could send a secret anywhere. 0.5.0 stored a pipeline's as those of whoever had rerun it.
+        let mut kept = if run.owner == owner.name && run.trigger.is_none() {
             self.keys.secrets_sent_by(owner, self.is_known_by_name(owner).await?, &run.id, &kept)?
         } else {
             Default::default()

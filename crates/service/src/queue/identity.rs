@@ -19,6 +19,8 @@ const LIFE_SECONDS: u64 = 900;
 /// For a verifier whose clock is behind.
 const LEEWAY_SECONDS: u64 = 60;
 const AUDIENCE_BYTES_MAX: usize = 1024;
+/// OpenID Connect allows 255 characters of ASCII, and Google 127.
+const SUBJECT_BYTES_MAX: usize = 127;
 
 fn public_part(key: &KeyPair) -> Value {
     // In DER, the exponent's three bytes are last. Its tag and length come after the modulus.
@@ -38,21 +40,34 @@ fn claims(run: &Run) -> Value {
         (claims["pipeline"], claims["repository"]) = (json!(pipeline), json!(trigger.repository));
         (claims["ref"], claims["commit"], claims["event"]) = (json!(name), json!(trigger.commit), event);
     }
+    claims["sub"] = subject(claims["sub"].as_str().unwrap_or_default()).into();
     claims
 }
 
-fn may_have_identity(run: &Run) -> bool {
-    run.trigger.as_ref().is_none_or(|trigger| !trigger.is_fork)
+/// One that a verifier might refuse is cut, and ends in a hash of the whole. No ref has a `~`.
+fn subject(whole: &str) -> String {
+    if whole.is_ascii() && whole.len() <= SUBJECT_BYTES_MAX {
+        return whole.into();
+    }
+    let end = format!("~{:.32}", blake3::hash(whole.as_bytes()).to_hex());
+    let mut start = percent_encoding::utf8_percent_encode(whole, percent_encoding::CONTROLS).to_string();
+    start.truncate(SUBJECT_BYTES_MAX - end.len());
+    start + &end
 }
 
 impl Queue {
+    /// A pipeline's name may have gone to another repository, which a cloud now trusts under it.
+    fn may_have_identity(&self, run: &Run) -> bool {
+        run.trigger.as_ref().is_none_or(|trigger| !trigger.is_fork && self.pipeline_of(trigger, &run.team).is_ok())
+    }
+
     pub fn issuer(&self) -> String {
         self.options.own_public_url().trim_end_matches('/').into()
     }
 
     /// Where the run's engines get its tokens.
     pub(super) fn identity_url(&self, run: &Run) -> Option<String> {
-        may_have_identity(run).then(|| format!("{}/v1/identities/{}", self.issuer(), run.id))
+        self.may_have_identity(run).then(|| format!("{}/v1/identities/{}", self.issuer(), run.id))
     }
 
     /// It is made when it is first needed.
@@ -90,8 +105,8 @@ impl Queue {
             return Ok(None);
         };
         let run = self.run(id).await?;
-        if run.status != RunStatus::Running || !may_have_identity(&run) {
-            return Err(Error::Conflict("the run isn't running here, or is a fork's".into()));
+        if run.status != RunStatus::Running || !self.may_have_identity(&run) {
+            return Err(Error::Conflict("the run isn't running here, is a fork's, or has lost its pipeline".into()));
         } else if !(1..=AUDIENCE_BYTES_MAX).contains(&audience.len()) {
             return Err(Error::Invalid(format!("an audience has 1 to {AUDIENCE_BYTES_MAX} bytes")));
         }
@@ -106,5 +121,27 @@ impl Queue {
         let (mut signature, random) = (vec![0; key.public_modulus_len()], aws_lc_rs::rand::SystemRandom::new());
         key.sign(&RSA_PKCS1_SHA256, &random, text.as_bytes(), &mut signature).map_err(Error::cannot("sign a token"))?;
         Ok(Some(format!("{text}.{}", BASE64.encode(signature))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn any_subject_is_short_ascii_and_its_own() {
+        let (mut random, mut seen) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+        for _ in 0..5000 {
+            let start = format!("team:web:pipeline:web:push:refs/heads/{}", "a".repeat(random.usize(..6) * 42));
+            let end = (0..random.usize(..8)).map(|_| ["a", "ö", "%C3%B6", "/", "😀"][random.usize(..5)]);
+            let whole = start + &String::from_iter(end);
+            let short = subject(&whole);
+            assert!(
+                short.is_ascii() && short.len() <= 127 && short.starts_with("team:web:pipeline:web:push:refs/heads/")
+            );
+            assert_eq!(short == whole, whole.is_ascii() && whole.len() <= 127);
+            assert_eq!(*seen.entry(short).or_insert(whole.clone()), whole);
+        }
     }
 }

@@ -53,7 +53,7 @@ pub use rows::{Key, Owner};
 pub use secrets::lost_key;
 pub use tallies::history::History;
 pub use tallies::usage::UsageList;
-pub use team_names::{Bearer, Bearers};
+pub use team_names::{Bearer, Bearers, Claimants};
 pub use uploads::Uploads;
 pub use waiting::approvals;
 pub use webhook::WebhookEvent;
@@ -65,6 +65,7 @@ use crate::metrics::Metrics;
 use crate::model::{Run, RunFilter, RunPage, RunStatus, Submission, TakeOver};
 use crate::room::Room;
 use crate::root::Root;
+use crate::teams::Teams;
 use crate::{Error, Result, ServeOptions, blocking, now, random_hex};
 use database::{Database, Db};
 use key_notes::KeyNote;
@@ -104,6 +105,8 @@ pub struct Queue {
     pub changes: Signals<String>,
     pub options: ServeOptions,
     pub uploads: Uploads,
+    /// Set before any request is taken, and before any pipeline starts a run.
+    pub teams: std::sync::OnceLock<Teams>,
     webhook: Option<Webhook>,
     watches: watches::Watches,
     tallies: tallies::Tallies,
@@ -198,6 +201,7 @@ impl Queue {
             watches: Default::default(),
             tallies: Default::default(),
             pipelines,
+            teams: Default::default(),
             room: Room::new(&options.data),
             options,
             registry,
@@ -487,7 +491,9 @@ impl Queue {
         let (secrets, parts, priority, group, labels) = match request {
             Request::Submit(it) => {
                 let parts = uploads::names(&owner.team, it.parts())?;
-                (it.secrets.clone(), parts, it.priority, it.group.clone(), it.labels.clone())
+                // A pipeline's are read for each root.
+                let secrets = if it.trigger.is_some() { Default::default() } else { it.secrets.clone() };
+                (secrets, parts, it.priority, it.group.clone(), it.labels.clone())
             }
             Request::TakeOver(_) => Default::default(),
         };

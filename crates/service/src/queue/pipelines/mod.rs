@@ -3,6 +3,7 @@
 mod heads;
 mod intake;
 mod polling;
+mod rights;
 mod statuses;
 mod submitting;
 
@@ -12,9 +13,7 @@ pub use statuses::tell_forge;
 use super::Queue;
 use super::database::Db;
 use super::rows::{self, Row};
-use crate::model::Run;
-use crate::{Error, Result, ServeOptions, blocking, client, isolation, teams};
-use offshoot_graph::Confinement;
+use crate::{Error, Result, ServeOptions, blocking, client, isolation};
 use offshoot_pipelines::{Pipeline, Trigger};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -26,6 +25,8 @@ const FORK_NEEDS_ISOLATION: &str = "a fork's pull request runs only at a service
 pub struct Pipelines {
     file: PathBuf,
     loaded: Mutex<Loaded>,
+    /// So that an older edition never replaces a newer one.
+    reloading: tokio::sync::Mutex<()>,
     /// By a pipeline's key. Whoever fetches into its mirror holds it.
     turns: Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -38,6 +39,12 @@ struct Loaded {
     /// By origin.
     clients: HashMap<String, reqwest::Client>,
     complaint: Option<String>,
+}
+
+/// The file as it was at one moment.
+struct Edition {
+    text: String,
+    pipelines: Vec<Arc<Pipeline>>,
 }
 
 /// What goes with a pipeline's run in the transaction that accepts it.
@@ -62,34 +69,27 @@ impl Pipelines {
     pub fn of(options: &ServeOptions) -> Result<Option<Self>> {
         let Some(file) = &options.pipelines else { return Ok(None) };
         let file = std::path::absolute(file).map_err(Error::cannot("find the --pipelines"))?;
-        let pipelines = Self { file, loaded: Default::default(), turns: Default::default() };
-        pipelines.load(options).map_err(Error::Invalid)?;
+        let pipelines =
+            Self { file, loaded: Default::default(), reloading: Default::default(), turns: Default::default() };
+        pipelines.read(options).map_err(Error::Invalid)?.into_iter().for_each(|edition| pipelines.adopt(edition));
         Ok(Some(pipelines))
     }
 
-    /// Says whether the file has changed. It blocks.
-    fn load(&self, options: &ServeOptions) -> Result<bool, String> {
+    /// `None` if the file hasn't changed. It blocks.
+    fn read(&self, options: &ServeOptions) -> Result<Option<Edition>, String> {
         let text = std::fs::read_to_string(&self.file)
             .map_err(|error| format!("cannot read `{}`: {error}", self.file.display()))?;
         if self.loaded.lock().text.as_ref() == Some(&text) {
-            return Ok(false);
+            return Ok(None);
         }
         let judge = |pipeline: &Pipeline, earlier: &[Pipeline]| judge(options, &self.file, pipeline, earlier);
         let pipelines = offshoot_pipelines::parse(&text, &self.file, &isolation::names_of_place, &judge)?;
-        let mut loaded = self.loaded.lock();
-        (loaded.text, loaded.pipelines) = (Some(text), pipelines.into_iter().map(Arc::new).collect());
-        Ok(true)
+        Ok(Some(Edition { text, pipelines: pipelines.into_iter().map(Arc::new).collect() }))
     }
 
-    /// A bad file leaves the pipelines as they were. It blocks.
-    fn reload(&self, options: &ServeOptions) {
-        let loaded = self.load(options);
-        let earlier = std::mem::replace(&mut self.loaded.lock().complaint, loaded.clone().err());
-        match loaded {
-            Ok(true) => log!("the pipelines in `{}` have changed", self.file.display()),
-            Err(why) if earlier.as_ref() != Some(&why) => log!("the earlier pipelines stay: {why}"),
-            _ => {}
-        }
+    fn adopt(&self, Edition { text, pipelines }: Edition) {
+        let mut loaded = self.loaded.lock();
+        (loaded.text, loaded.pipelines) = (Some(text), pipelines);
     }
 
     fn all(&self) -> Vec<Arc<Pipeline>> {
@@ -119,12 +119,6 @@ fn judge(options: &ServeOptions, file: &Path, pipeline: &Pipeline, earlier: &[Pi
     if !pipeline.places.is_empty() && !options.teams.isolation.isolate {
         return Err("`allow` needs a service with --isolate".into());
     }
-    let mut names = all().filter_map(|it| it.given_team.as_ref());
-    if let Some(first) = names.next().filter(|_| !options.teams.may_be_several())
-        && let Some(second) = names.find(|name| *name != first)
-    {
-        return Err(format!("the pipelines name the teams `{first}` and `{second}`. {}", teams::SEVERAL_TEAMS_ADVICE));
-    }
     let keys = all().flat_map(Pipeline::key_files).map(|path| ("file with a pipeline's key", path));
     let places = Vec::from_iter(all().flat_map(|it| it.places.clone()));
     isolation::check_more_grants(options, keys.chain([("--pipelines", file.into())]).collect(), &places)
@@ -138,9 +132,25 @@ impl Queue {
         self.pipelines.as_ref()?.all().into_iter().find(|pipeline| pipeline.name == name)
     }
 
+    pub fn all_pipelines(&self) -> Vec<Arc<Pipeline>> {
+        self.pipelines.iter().flat_map(Pipelines::all).collect()
+    }
+
+    /// A bad file leaves the pipelines as they were. So does any before the service knows its teams.
     async fn reload_pipelines(self: &Arc<Self>) {
-        let queue = self.clone();
-        _ = blocking(move || Ok(queue.pipelines.as_ref().map(|it| it.reload(&queue.options)))).await;
+        let (Some(pipelines), Some(teams)) = (&self.pipelines, self.teams.get()) else { return };
+        let (_turn, queue) = (pipelines.reloading.lock().await, self.clone());
+        let reload = async {
+            let read = blocking(move || queue.pipelines()?.read(&queue.options).map_err(Error::Invalid));
+            let Some(edition) = read.await? else { return Ok(()) };
+            teams.admit(&edition.pipelines, self).await?;
+            pipelines.adopt(edition);
+            log!("the pipelines in `{}` have changed", pipelines.file.display());
+            Ok(())
+        };
+        let complaint = reload.await.err().map(|error: Error| error.to_string());
+        let earlier = std::mem::replace(&mut pipelines.loaded.lock().complaint, complaint.clone());
+        complaint.iter().filter(|_| earlier != complaint).for_each(|why| log!("the earlier pipelines stay: {why}"));
     }
 
     fn pipelines(&self) -> Result<&Pipelines> {
@@ -154,20 +164,6 @@ impl Queue {
         };
         let gone = || Error::Conflict(format!("the run's pipeline `{}` has left the service's file", trigger.pipeline));
         self.pipelines()?.all().into_iter().find(is_its).ok_or_else(gone)
-    }
-
-    pub(super) fn confinement_of(&self, run: &Run) -> Option<Confinement> {
-        let mut confinement = self.options.teams.confinement_of(&run.team)?;
-        let Some(trigger) = &run.trigger else { return Some(confinement) };
-        let pipeline = self.pipeline_of(trigger, &run.team).ok();
-        if trigger.is_fork {
-            // Its author can reach the forge anyway.
-            let forge = pipeline.and_then(|pipeline| pipeline.origin());
-            confinement.places.retain(|place| Some(place) == forge.as_ref());
-        } else if trigger.is_protected {
-            confinement.places.extend(pipeline.iter().flat_map(|pipeline| pipeline.places.clone()));
-        }
-        Some(confinement)
     }
 
     /// Why no root of such a run may start here.

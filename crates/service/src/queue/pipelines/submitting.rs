@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 /// In the data folder.
-const MIRRORS: &str = "mirrors";
+pub const MIRRORS: &str = "mirrors";
 /// Each has up to 2 MiB.
 const PARTS_AT_ONCE_MAX: usize = 16;
 

@@ -170,10 +170,13 @@ impl Supervisor {
             self.queue.database.read(move |db| rows::submission_and_secrets(db, &id))
         };
         let (submission, secrets) = persist(read).await;
-        let secrets = self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?;
-        // Only a run's first root needs them.
+        // Only a run's first root needs them, and a pipeline's secrets.
         let submission =
             submission.map(|it| self.queue.keys.decrypt_parameters(&self.row.run.id, it.clone()).unwrap_or(it));
+        let secrets = match self.row.run.trigger.as_ref().zip(submission.as_ref()) {
+            Some((trigger, submission)) => self.queue.renew_rights(trigger, &self.row.run.team, submission).await?,
+            None => self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?,
+        };
         let submission = submission.map(|submission| crate::model::Submission { secrets, ..submission });
         Ok(self.roots.name(self.queue.assignment(&self.row, submission, mode)))
     }
