@@ -17,10 +17,11 @@ use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Row, Socket, State
 
 /// Each takes the schema to the next version. One that only adds columns with defaults, tables or indexes should put
 /// `oldest_version` in `settings`: replicas whose last version is at least that can then still start.
-const MIGRATIONS: [&str; 3] = [
+const MIGRATIONS: [&str; 4] = [
     include_str!("schema/postgres-1.sql"),
     include_str!("schema/postgres-2.sql"),
     concat!(include_str!("schema/postgres-3.sql"), include_str!("schema/postgres-run-counts.sql")),
+    include_str!("schema/postgres-4.sql"),
 ];
 /// The lock makes writers take turns, as in SQLite. Its number is `offshoot` in ASCII.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(8027216031693893492)";

@@ -10,13 +10,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Each takes the schema to the next version.
-const MIGRATIONS: [&str; 6] = [
+const MIGRATIONS: [&str; 7] = [
     include_str!("schema/1.sql"),
     include_str!("schema/2.sql"),
     include_str!("schema/3.sql"),
     include_str!("schema/4.sql"),
     include_str!("schema/5.sql"),
     concat!(include_str!("schema/6.sql"), include_str!("schema/run-counts.sql")),
+    include_str!("schema/7.sql"),
 ];
 const STATEMENTS_CACHED_MAX: usize = 96;
 const TRIGRAMS_MAX: usize = 64;
