@@ -12,6 +12,7 @@
 //! [`check`] lists what can stand in place of `compile`. `UPDATE_EXPECT=1 cargo test` rewrites what is expected.
 
 mod examples;
+mod gates;
 mod hostile;
 mod layouts;
 mod listing;

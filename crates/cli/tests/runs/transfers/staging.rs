@@ -99,7 +99,8 @@ fn gated_programs() -> impl Iterator<Item = (String, &'static [&'static str])> {
             &["a", "b", "c"],
         ),
         (
-            r#"sh('''MAKE''', env: { NAME: "a" }, once: true) on engine() | write("s3://test/out/a", after: [approval])"#,
+            r#"sh('''MAKE''', env: { NAME: "a" }, once: true, beside: [approval]) on engine()
+                | write("s3://test/out/a", after: [approval])"#,
             &["a"],
         ),
     ];

@@ -3,15 +3,16 @@
 //! It follows connections through every call, and knows nothing of how they were written. It adds no wait. Where it can't
 //! show an order it finds none, so a gap here, or in what `after` waits for, costs a refusal and never a deployment.
 
+mod checks;
 mod facts;
 mod reading;
 mod tracing;
 
 use super::wiring::Wiring;
 use super::{Symbol, walk};
+pub use checks::Checks;
 use facts::Set;
-use offshoot_graph::{Expr, Function, GraphId, Node, Op};
-use offshoot_treatment::{Hidden, Registry};
+use offshoot_graph::{GraphId, Node};
 use tracing::Step;
 
 const WORK_MAX: usize = 20_000_000;
@@ -45,31 +46,9 @@ pub struct Stray {
     pub is_read: bool,
 }
 
-/// Whether it could turn a value down. Arithmetic isn't written for that.
-pub fn is_test(expr: &Expr) -> bool {
-    use Function::{Abs, Ceil, Floor, Round, Sum};
-    let blank = |arg: &Expr| if matches!(arg, Expr::Const(_)) { arg.clone() } else { Expr::Var(0) };
-    let own = match expr {
-        Expr::Call(Abs | Ceil | Floor | Round | Sum, _) => false,
-        Expr::Call(function, args) => Expr::Call(*function, args.iter().map(blank).collect()).can_fail(),
-        _ => matches!(expr, Expr::Index(..)),
-    };
-    own || expr.children().into_iter().any(is_test)
-}
-
-/// Whether it is a built-in that could turn its input down. Those that only pack it aren't written for that.
-pub fn rejects_input(op: &Op, registry: &Registry) -> bool {
-    match op {
-        Op::Builtin { name, .. } if matches!(&**name, "file" | "tar" | "to_json" | "under") => false,
-        Op::Builtin { .. } if Hidden::of(op).is_some() => false,
-        Op::Builtin { lambdas, .. } if !lambdas.is_empty() => lambdas.iter().any(is_test),
-        _ => registry.can_reject(op, None),
-    }
-}
-
 /// The first for each `once` command. Gives `None` if the program is too large to tell.
-pub fn stray_checks(wiring: &Wiring, registry: &Registry, main: GraphId, besides: &[Beside]) -> Option<Vec<Stray>> {
-    let steps = tracing::steps_of(wiring, registry, main)?;
+pub fn stray_checks(wiring: &Wiring, checks: Checks, main: GraphId, besides: &[Beside]) -> Option<Vec<Stray>> {
+    let steps = tracing::steps_of(wiring, checks, main)?;
     let onces = Vec::from_iter(steps.iter().enumerate().filter(|(_, step)| step.is_once));
     ((onces.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
     let members = |side: &Steps| Set::of((0..steps.len()).filter(|&at| side.has(&steps[at])));

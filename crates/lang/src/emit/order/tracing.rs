@@ -2,11 +2,13 @@
 
 use super::facts::{Facts, Set};
 use super::reading::{Had, Readers, had_before_giving, has_items};
-use super::{WORK_MAX, is_test, rejects_input};
+use super::{Checks, WORK_MAX};
 use crate::emit::wiring::{Wiring, awaited, stops_reading};
 use crate::emit::{Owner, Symbol, walk};
-use offshoot_graph::{BinaryOp, Command, CommandOption, CommandOutput, Expr, GraphId, Node, Op, OptionKind, Value};
-use offshoot_treatment::{Hidden, Registry};
+use offshoot_graph::{
+    BinaryOp, Command, CommandOption, CommandOutput, Expr, Function, GraphId, Node, Op, OptionKind, Value,
+};
+use offshoot_treatment::Hidden;
 use std::collections::HashMap;
 
 const DEPTH_MAX: usize = 200;
@@ -42,20 +44,33 @@ pub struct Step {
 
 struct Tracer<'a> {
     wiring: &'a Wiring<'a>,
-    registry: &'a Registry,
+    checks: Checks<'a>,
     readers: Readers,
     steps: Vec<Step>,
     around: Vec<GraphId>,
     conditions: Vec<Identity>,
     identities: HashMap<String, Identity>,
+    /// Those of commands. The compiler takes each step's out of such a list.
+    statuses: Vec<Identity>,
     last_identity: u32,
     work: usize,
 }
 
-pub fn steps_of(wiring: &Wiring, registry: &Registry, main: GraphId) -> Option<Vec<Step>> {
+pub fn steps_of(wiring: &Wiring, checks: Checks, main: GraphId) -> Option<Vec<Step>> {
     let (steps, around, conditions, identities, last_identity, work) = Default::default();
     let readers = Readers::new(wiring);
-    let mut tracer = Tracer { wiring, registry, readers, steps, around, conditions, identities, last_identity, work };
+    let mut tracer = Tracer {
+        wiring,
+        checks,
+        statuses: Vec::new(),
+        readers,
+        steps,
+        around,
+        conditions,
+        identities,
+        last_identity,
+        work,
+    };
     tracer.graph(main, Bindings::new(), Facts::default())?;
     Some(tracer.steps)
 }
@@ -84,6 +99,20 @@ impl Tracer<'_> {
                 *self.identities.entry(format!("{shape:?}")).or_insert(fresh)
             }
         }
+    }
+
+    fn is_test(&mut self, expr: &Expr, bindings: &Bindings) -> bool {
+        self.checks.tests_in(expr).into_iter().any(|test| match test {
+            Expr::Call(Function::Unwrap, option) => {
+                let is_some = self.identity(&Expr::Call(Function::IsSome, option.clone()), bindings);
+                !self.conditions.contains(&is_some)
+            }
+            Expr::Index(list, _) => {
+                let list = self.identity(list, bindings);
+                !self.statuses.contains(&list)
+            }
+            _ => true,
+        })
     }
 
     /// Gives the facts of its end.
@@ -128,7 +157,7 @@ impl Tracer<'_> {
             bindings.entry(port).or_insert((Facts::default(), fresh));
         }
         for (symbol, value) in &sketch.draft.values {
-            start = if is_test(value) { self.test(Some(*symbol), start, &[]) } else { start };
+            start = if self.is_test(value, &bindings) { self.test(Some(*symbol), start, &[]) } else { start };
             let identity = self.identity(value, &bindings);
             bindings.insert(*symbol, (Facts::default(), identity));
         }
@@ -153,7 +182,7 @@ impl Tracer<'_> {
     fn node(&mut self, node: &Node, bindings: &Bindings, start: &Facts) -> Option<Vec<Known>> {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| gathered(bindings, [input])));
         let mut start = gathered(bindings, awaited(node)).or(start);
-        if walk::expressions(&mut node.clone()).into_iter().any(|it| is_test(it)) {
+        if walk::expressions(&mut node.clone()).into_iter().any(|it| self.is_test(it, bindings)) {
             start = self.test(node.outputs.first().copied(), start, &inputs);
         }
         let outputs = match &node.op {
@@ -171,7 +200,11 @@ impl Tracer<'_> {
                 return Some(outputs);
             }
         };
-        Some(outputs.into_iter().map(|facts| (facts, self.fresh())).collect())
+        let outputs = Vec::from_iter(outputs.into_iter().map(|facts| (facts, self.fresh())));
+        if matches!(&node.op, Op::Command(command) if !command.steps.is_empty()) {
+            self.statuses.push(outputs[CommandOutput::Status as usize].1);
+        }
+        Some(outputs)
     }
 
     fn command(&mut self, node: &Node, command: &Command, mut given: Facts, inputs: &[Facts]) -> Vec<Facts> {
@@ -213,7 +246,7 @@ impl Tracer<'_> {
         match Hidden::of(&node.op) {
             Some(Hidden::Fail) => Facts { is_never: true, ..self.check(symbol, given) },
             Some(Hidden::Verdict) => self.check(symbol, given),
-            _ if !rejects_input(&node.op, self.registry) => given,
+            _ if !self.checks.rejects_input(&node.op) => given,
             _ if self.readers.is_cut_off(node) => {
                 self.check(symbol, Facts { carried: given.carried.or(&own), ..given })
             }

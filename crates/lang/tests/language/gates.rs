@@ -1,0 +1,86 @@
+//! Which programs the rule for `once` lets through. `checks/gates` runs random ones.
+
+use offshoot_treatment::Registry;
+
+const HEAD: &str = r#"
+treatment ship() { exec(["ship"], once: true) }
+treatment fed(data: Stream<Byte>) { data | exec(["ship"], once: true) }
+treatment build() -> Stream<Byte> { exec(["build"]) }
+treatment unchecked() -> Stream<Byte> { random_bytes(9) }
+treatment own(after: Int, beside: Int) { exec(["ship", "{after + beside}"], once: true) }
+treatment turn(a: Stream<Byte>, b: Stream<Byte>, c: Stream<Byte>, left: Int) -> Stream<Byte> {
+    if left == 0 { a } else { turn(b, c, a, left - 1) }
+}
+"#;
+
+fn errors(body: &str) -> String {
+    let mut registry = Registry::default();
+    offshoot_builtins::register(&mut registry);
+    let text = format!("{HEAD}treatment main(n: Int, name: Option<String>) {{\n{body}\n}}");
+    let compiled = offshoot_lang::compile("main.flow", &|_| Ok(text.clone().into()), &registry);
+    compiled.err().map(|errors| errors.to_string()).unwrap_or_default()
+}
+
+#[test]
+fn a_check_that_could_fail_after_the_start_is_refused() {
+    for body in [
+        r#"exec(["test"]); ship()"#,
+        r#"ship(); ship()"#,
+        r#"n > 0 || fail("no"); ship()"#,
+        r#"approval("go"); ship()"#,
+        r#"build() | fed()"#,
+        r#"build() | lines() | each(line => ship())"#,
+        r#"unchecked() | parse_json<Int>() | each(it => ship())"#,
+        r#"let t = exec(["test"]); concat(bytes("x"), bytes("{t.status}")) | fed()"#,
+        r#"let t = exec(["test"]); exec(["ship"], once: true, pipes: (a: bytes("x"), b: bytes("{t.status}")))"#,
+        r#"let t = exec(["test"]); ship(after: [range(n) | each(i => t.status) | count()])"#,
+        r#"let t = exec(["test"]); ship(after: [bytes("{t.status}") | take(n) | count()])"#,
+        r#"let t = build(); ship(after: [turn(t, t, bytes(""), n) | count()])"#,
+        r#"let made = exec(["build"], emit: ["*"], emit_when: "named"); made.files | each(f => ship())"#,
+        r#"let score = unchecked() | text() | to_float(); ship()"#,
+        r#"let rows = unchecked() | parse_json<Int>(); rows | count(); ship(after: [rows | first()])"#,
+        // `beside` excuses no other call, and nothing that follows what it names.
+        r#"let lint = exec(["lint"]); let first = ship(beside: [lint]); ship(after: [first])"#,
+        r#"let up = exec(["up"], once: true); exec(["test"], after: [up]); ship(beside: [up])"#,
+    ] {
+        assert!(errors(body).contains("`once` command could start"), "{body}\n{}", errors(body));
+    }
+}
+
+#[test]
+fn a_check_before_it_behind_it_or_beside_it_is_accepted() {
+    for body in [
+        r#"ship(after: [exec(["test"])]) on engine()"#,
+        r#"let done = exec(["ship"], once: true); exec(["smoke"], after: [done]); done | parse_json<Int>() | count()"#,
+        r#"if n == 0 { ship() } else { exec(["test"]) }"#,
+        r#"if n == 0 { ship() }; if n != 0 { exec(["test"]) }"#,
+        r#"let made = build(); made | fed(after: [made])"#,
+        r#"let made = build(); made | fed(beside: [made])"#,
+        r#"let made = exec(["build"], keep: ["*"]); made.files | each(f => ship())"#,
+        r#"let t = exec(["test"]); bytes("{t.status}") | lines() | unlines() | fed()"#,
+        r#"build() | lines() | sort_by(it => it) | each(line => ship())"#,
+        r#"range(n) | each(i => ship(after: [exec(["test"])]), width: 4)"#,
+        r#"let t = exec(["test"]); ship(after: [items(["a", "b"]) | each(i => t.status) | count()])"#,
+        r#"ship(after: [unchecked() | parse_json<Int>() | skip(1) | first()])"#,
+        r#"ship(after: [range(9) | each(i => exec(["probe"]).status, stop_early: true) | first()])"#,
+        r#"let t = try { exec(["test"]) }; ship(after: [(n > 0 || fail("no")) && (t.ok || fail("red"))])"#,
+        r#"let eu = ship(); ship(beside: [eu])"#,
+        r#"let done = exec(["ship"], once: true); exec(["lint"], beside: [done])"#,
+        r#"let text = unchecked() | text(); let score = to_int(text); ship(beside: [score])"#,
+        r#"own(after: 1, beside: 2)"#,
+        // The compiler writes what looks like a test in these.
+        r#"let known = name ?? (unchecked() | text()); ship()"#,
+        r#"let half = (unchecked() | count()) * 0.5; ship()"#,
+        r#"let made = steps((a: ["a"], b: ["b"]), keep: ["*"]) on engine(); exec(["ship"], files: made.files, once: true)"#,
+        r#"let env = { A: unchecked() | text() } + { A: name }; ship()"#,
+    ] {
+        assert_eq!(errors(body), "", "{body}");
+    }
+}
+
+#[test]
+fn beside_names_a_let_with_steps() {
+    for body in [r#"ship(beside: [exec(["lint"])])"#, "ship(beside: [n])", "let m = n; ship(beside: [m])"] {
+        assert!(errors(body).contains("`beside` takes the name of a `let`"), "{body}\n{}", errors(body));
+    }
+}
