@@ -157,16 +157,22 @@ impl Generated {
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut generated = draw(seed, recipe);
-    // A real run passes every lint, and whether one allows `check: false` depends on all the readers.
-    let is_refused = |text: &str, why: &str| {
-        recipe.real_commands && crate::scenario::compile_new(text).is_err_and(|it| it.to_string().contains(why))
-    };
-    if is_refused(&generated.text, "is stopped with its readers") {
-        generated.text = generated.text.replace("check: false", "check: [0, 1]");
-    }
-    // Only a command or a call can say `beside`, so a later built-in may still be refused beside a `once`.
-    while is_refused(&generated.text, "`once` command could start") {
-        generated.text = generated.text.replacen("once: true", "once: false", 1);
+    // A real run passes every lint. Whether one allows `check: false` depends on all the readers, and a built-in that comes
+    // after a `once` can't say `beside`.
+    while recipe.real_commands
+        && let Err(errors) = crate::scenario::compile_new(&generated.text)
+    {
+        let mended = match errors.to_string() {
+            why if why.contains("is stopped with its readers") => {
+                generated.text.replace("check: false", "check: [0, 1]")
+            }
+            why if why.contains("`once` command could start") => {
+                generated.text.replacen("once: true", "once: false", 1)
+            }
+            _ => break,
+        };
+        assert_ne!(mended, generated.text, "{errors}");
+        generated.text = mended;
     }
     generated
 }
