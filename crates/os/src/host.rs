@@ -43,14 +43,22 @@ pub fn has_mount_below(folder: &Path) -> bool {
     places.any(|place| place.starts_with(&start))
 }
 
-/// What to run for `program`. If that is this process's own, and an upgrade has replaced or removed the file, it is
+static OWN_PROGRAM: std::sync::OnceLock<PathBuf> = std::sync::OnceLock::new();
+
+/// Where this process's program was when this was first asked.
+pub fn own_program() -> std::io::Result<PathBuf> {
+    std::env::current_exe().map(|path| OWN_PROGRAM.get_or_init(|| path).clone())
+}
+
+/// What to run for `program`. If that is this process's own, and an upgrade has renamed, replaced or removed the file, it is
 /// the copy that is running.
 pub fn follow_program(program: impl AsRef<OsStr>) -> PathBuf {
     const RUNNING: &str = "/proc/self/exe";
-    let (program, running) = (program.as_ref(), std::fs::read_link(RUNNING).unwrap_or_default());
+    let (program, Ok(running)) = (program.as_ref(), std::fs::read_link(RUNNING)) else { return program.as_ref().into() };
+    let is_renamed = OWN_PROGRAM.get().is_some_and(|first| first == program && *first != running);
     let (asked, running) = (program.as_encoded_bytes(), running.as_os_str().as_encoded_bytes());
     let is_gone = running.strip_suffix(b" (deleted)").is_some_and(|former| asked == former || asked == running);
-    if is_gone { RUNNING.into() } else { program.into() }
+    if is_renamed || is_gone { RUNNING.into() } else { program.into() }
 }
 
 /// Replaces this process's program, and returns only if it can't. Windows never can.

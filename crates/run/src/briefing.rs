@@ -59,6 +59,8 @@ pub struct Briefing {
     pub has_own_directory: bool,
     /// The service's folder for the run, if what the root writes there is to be sent to the store.
     pub outbox: Option<PathBuf>,
+    /// A root of release 0.4.0 exits once this file has been replaced. Later ones watch their journals.
+    pub lock: Option<PathBuf>,
     /// The next run of its group starts as it ends, so no command may outlast it.
     pub is_in_group: bool,
     /// It counts instead of the record's, since the service's folder may have moved.

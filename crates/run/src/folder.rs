@@ -11,6 +11,10 @@ pub const RUNS: &str = ".offshoot/runs";
 pub const SERVICE: &str = ".offshoot/service";
 
 pub(crate) const APPROVALS: &str = "approvals-1";
+/// A service has left the run's [place in its group](crate::group::Place::leave_in) here.
+pub(crate) const GROUP: &str = "group.json";
+/// The run's service has moved to replicas, and has left this state behind.
+pub const MOVED: &str = "moved-to-replicas";
 pub const CONTROL: &str = "control.json";
 pub const EVENTS: &str = "events.jsonl";
 /// Those before, once a run that may never end has begun that file afresh.
@@ -55,5 +59,5 @@ pub fn remove_run_but(state: &Path, spared: &[&str]) {
         let path = local(state).join(name);
         offshoot_filetree::remove_tree(&path).is_ok()
     };
-    _ = STATE_NAMES.into_iter().chain([APPROVALS]).rev().filter(|name| !spared.contains(name)).all(is_gone);
+    _ = STATE_NAMES.into_iter().chain([APPROVALS, GROUP, MOVED]).rev().filter(|name| !spared.contains(name)).all(is_gone);
 }

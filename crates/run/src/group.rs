@@ -4,11 +4,15 @@
 //! entry `NUMBER-ID` for each run that has got its turn or has superseded the others. Entries are only added, and removed by a
 //! later run, so a write that lands late can't bring an earlier run back.
 
+use crate::folder::{self, GROUP};
 use offshoot_graph::Location;
 use offshoot_s3::notes;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
+
+const AT_WORK: &str = "at-work";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Place {
@@ -17,6 +21,9 @@ pub struct Place {
     pub member: Member,
     /// The URL at which replicas of release 0.4.0 note the run that they started last.
     pub earlier_note: Option<String>,
+    /// The note has been restored since the run was accepted, so it may lack a later one.
+    #[serde(default)]
+    pub is_in_doubt: bool,
 }
 
 /// A later run of the group is greater.
@@ -57,6 +64,28 @@ impl Place {
         Ok(latest.map(|Latest { id, submitted_at }| Member { number: number_at(submitted_at), id }))
     }
 
+    /// Tells a state, if that has a run. It then counts instead of the record's.
+    pub fn leave_in(&self, state: &Path) -> io::Result<()> {
+        let json = serde_json::to_vec(self)?;
+        match folder::note_url(state, GROUP) {
+            Some(url) if offshoot_storage::has_record(state).map_err(io::Error::other)? => {
+                notes::write(&url, json).map_err(io::Error::other)
+            }
+            None if offshoot_storage::recorded_run(state).is_ok_and(|record| record.is_some()) => {
+                offshoot_os::replace_private_file(&state.join(GROUP), &json)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn left_in(state: &Path) -> io::Result<Option<Self>> {
+        let json = match folder::note_url(state, GROUP) {
+            Some(url) => notes::read(&url).map_err(io::Error::other)?,
+            None => state.join(GROUP).try_exists()?.then(|| fs::read(state.join(GROUP))).transpose()?,
+        };
+        Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
+    }
+
     pub fn superseded_by(&self, later: &str) -> String {
         format!("run {later} of the group `{}` has superseded it, and this one could undo that", self.group)
     }
@@ -64,6 +93,34 @@ impl Place {
     pub fn unreadable(&self, error: io::Error) -> String {
         format!("cannot tell from `{}` whether a later run of the group `{}` has run: {error}", self.note.0, self.group)
     }
+}
+
+/// The refusal for a run whose place is in doubt, unless these names for `--again` take the risk.
+pub fn doubt(group: &str, again: &[String]) -> Option<String> {
+    let word = format!("group:{group}");
+    (!again.contains(&word)).then(|| {
+        format!(
+            "its queue was copied or restored, and can't know whether a later run of the group `{group}` has run. Submit it \
+             again instead. If none has, give `resume` the option `--again '{word}'`"
+        )
+    })
+}
+
+/// For a root that was started by hand on a state in object storage, which the group's next run may be unable to reach. It
+/// holds the turn for as long as its sign changes.
+pub fn keep_showing_work(state: &Path, period: Duration) -> io::Result<()> {
+    let Some(url) = folder::note_url(state, AT_WORK) else { return Ok(()) };
+    let show = move || {
+        loop {
+            _ = notes::write(&url, offshoot_os::random_id().to_string().into());
+            std::thread::sleep(period);
+        }
+    };
+    std::thread::Builder::new().name("turn".into()).spawn(show).map(drop)
+}
+
+pub fn sign_of_work(state: &Path) -> io::Result<Option<Vec<u8>>> {
+    folder::note_url(state, AT_WORK).map_or(Ok(None), |url| notes::read(&url).map_err(io::Error::other))
 }
 
 impl Note {
@@ -124,6 +181,7 @@ mod tests {
             note: note.clone(),
             member: Member { number, id: id.into() },
             earlier_note: None,
+            is_in_doubt: false,
         });
         assert!(old.superseder().is_err());
         note.add(&new.member).and_then(|()| note.add(&old.member)).unwrap();

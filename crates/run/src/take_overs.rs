@@ -23,14 +23,14 @@ const PULSE_PATIENCE: Duration = Duration::from_secs(2);
 /// It marks this process's notes.
 static AUTHOR: LazyLock<String> = LazyLock::new(|| format!("{:x}", offshoot_os::random_id()));
 
-/// It does nothing if this process's last note will outlast any root's trust in a bulletin from before now.
+/// It does nothing if this process's last note is for this run, and will outlast any root's trust in a bulletin from before now.
 pub fn announce(state: &str) -> Result<()> {
-    static SUFFICES_UNTIL: Mutex<Duration> = Mutex::new(Duration::ZERO);
-    let (mut suffices_until, now) = (SUFFICES_UNTIL.lock().unwrap(), offshoot_os::now());
-    if now >= *suffices_until {
+    static LAST: Mutex<(String, Duration)> = Mutex::new((String::new(), Duration::ZERO));
+    let ((announced, suffices_until), now) = (&mut *LAST.lock().unwrap(), offshoot_os::now());
+    if announced != state || now >= *suffices_until {
         let (prefix, run) = state.rsplit_once('/').unwrap_or_default();
         notes::write(&format!("{}/{run}.{}-{:x}", folder(prefix), *AUTHOR, now.as_millis()), Vec::new())?;
-        *suffices_until = now + (NOTE_LIFE - GAP_MAX) / 2;
+        (*announced, *suffices_until) = (state.into(), now + (NOTE_LIFE - GAP_MAX) / 2);
     }
     Ok(())
 }

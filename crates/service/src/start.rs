@@ -145,5 +145,5 @@ fn given_tokens(options: &ServeOptions) -> Result<Tokens> {
 
 /// Asked once, since the answer is of no use after the file is replaced.
 pub(crate) fn executable() -> Result<PathBuf> {
-    std::env::current_exe().map_err(Error::cannot("find this program's file"))
+    offshoot_os::own_program().map_err(Error::cannot("find this program's file"))
 }

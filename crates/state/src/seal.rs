@@ -22,6 +22,7 @@ use std::time::UNIX_EPOCH;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Seal {
+    /// It rises with each new one.
     number: u64,
     identity: u64,
     /// The number of the one before, whose root may have died before it removed that.
@@ -31,6 +32,19 @@ pub struct Seal {
 pub const MISSING: Seal = Seal { number: 0, identity: 0, replaces: None };
 
 impl Seal {
+    pub fn number(self) -> u64 {
+        self.number
+    }
+
+    /// What a copy has in its place. No file matches it.
+    pub fn broken(self) -> Self {
+        Self { number: self.number, ..MISSING }
+    }
+
+    fn is_broken(self) -> bool {
+        self.identity == MISSING.identity
+    }
+
     pub fn remove_replaced(self, folder: &Folder) -> Result<()> {
         self.replaces.map_or(Ok(()), |number| remove(folder, number))
     }
@@ -55,11 +69,25 @@ impl Sealer {
 
     pub fn outdate_copies(&self) -> Result<()> {
         let mut seal = self.seal.lock();
-        if seal.is_some() { self.replace(&mut seal) } else { Ok(()) }
+        if seal.is_some_and(|seal| !seal.is_broken()) { self.replace(&mut seal) } else { Ok(()) }
+    }
+
+    /// Gives a number that the journal has reached for good, and that no earlier copy of it has.
+    pub fn mark(&self) -> Result<u64> {
+        let mut seal = self.seal.lock();
+        match seal.as_mut().filter(|seal| seal.is_broken()) {
+            Some(broken) => {
+                broken.number = broken.number.saturating_add(1);
+                self.journal.append(&Entry::Sealed(*broken)).and_then(|()| self.journal.sync())?;
+            }
+            None => self.replace(&mut seal)?,
+        }
+        Ok(seal.map_or(0, Seal::number))
     }
 
     pub fn replace(&self, last: &mut Option<Seal>) -> Result<()> {
-        let (folder, number, replaces) = (&self.folder, offshoot_os::random_id(), last.map(|last| last.number));
+        let (folder, replaces) = (&self.folder, last.map(|last| last.number));
+        let number = replaces.map_or_else(first_number, |last| last.wrapping_add(1));
         make(folder, number)?;
         let seal = Seal::of(folder, number, replaces)?;
         self.journal.append(&Entry::Sealed(seal))?;
@@ -71,7 +99,7 @@ impl Sealer {
 
 /// Gives a new local state its first seal, which is durable with the first commit.
 pub fn begin(root: &Root) -> Result<()> {
-    let (data, number) = (root.folder.path.join(DATA), offshoot_os::random_id());
+    let (data, number) = (root.folder.path.join(DATA), first_number());
     create_private_dir(&data).cant("make", &data)?;
     open_private(&path(&root.folder.path, number))?;
     root.unsynced.lock().name(&path(&root.folder.path, number));
@@ -109,6 +137,11 @@ fn born_ns(file: &Metadata) -> i64 {
 pub fn discard(root: &Root) {
     let seal = root.seal.lock().take().filter(|_| root.folder.is_mirrored());
     _ = seal.map(|seal| remove(&root.folder, seal.number));
+}
+
+/// Two runs may use one URL in turn.
+fn first_number() -> u64 {
+    offshoot_os::random_id() / 2 + 1
 }
 
 fn name(number: u64) -> String {

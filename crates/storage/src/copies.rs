@@ -2,8 +2,9 @@
 
 use crate::store::Store;
 use offshoot_state::error::Result;
-use offshoot_state::journal::Entry;
-use offshoot_state::seal::{MISSING, Sealer, is_a_copy};
+use offshoot_state::journal::{self, Entry};
+use offshoot_state::seal::{MISSING, Seal, Sealer, is_a_copy, is_a_copy_of_unfinished};
+use std::path::Path;
 
 impl Store {
     /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
@@ -12,12 +13,29 @@ impl Store {
         let root = self.root()?;
         if is_a_copy(root)? || has_effects && root.incarnation > 1 && root.seal.lock().is_none() {
             // So the journal keeps the old one, and every later root finds the same.
-            *root.seal.lock() = None;
+            let mut seal = root.seal.lock();
+            *seal = Some(seal.unwrap_or(MISSING).broken());
             return Ok(true);
         }
         let noted = *root.seal.lock();
         let Some(seal) = noted else { return self.seal().map(|()| false) };
         seal.remove_replaced(&root.folder).map(|()| false)
+    }
+
+    /// The same for a run that has no use for a seal which it lacks.
+    pub fn has_broken_seal(&self) -> Result<bool> {
+        let has_seal = self.root()?.seal.lock().is_some();
+        Ok(has_seal && self.is_a_copy(false)?)
+    }
+
+    /// For a note beside the journal, which a restore of that may leave in place. Such a note then has a mark above
+    /// [`Self::last_mark`].
+    pub fn mark(&self) -> Result<u64> {
+        Sealer::new(self.root()?).mark()
+    }
+
+    pub fn last_mark(&self) -> Result<u64> {
+        Ok(self.root()?.seal.lock().map_or(0, Seal::number))
     }
 
     /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
@@ -37,6 +55,14 @@ impl Store {
     pub fn outdate_copies(&self) -> Result<()> {
         Sealer::new(self.root()?).outdate_copies()
     }
+}
+
+/// Whether a local state is certain to be a copy. A root may be at work on it.
+pub fn is_copied_state(dir: &Path) -> bool {
+    let seal = || journal::read_if_begun(dir, |_| {}).ok()??.1.seal;
+    let Some(first) = seal() else { return false };
+    // A root journals the next before it removes that one.
+    is_a_copy_of_unfinished(dir, Some(first)) == Ok(true) && seal().map(Seal::number) == Some(first.number())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! still does, it can't reach a sink, the journal or a `once` command.
 
 mod commands;
+mod copied_state;
 mod copy_rate;
 mod dormancy;
 mod ending;
@@ -190,6 +191,9 @@ impl Coordinator {
             bytes_redone: 0,
         };
         let checkpoints = coordinator.replay(run.records, checkpoints)?;
+        if run.ended.is_none() {
+            coordinator.check_copy_may_publish(&checkpoints)?;
+        }
         coordinator.outwait_earlier_root();
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}

@@ -95,7 +95,7 @@ fn is_within(name: &str, outer: &str) -> bool {
     name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
 }
 
-fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
+pub(super) fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
     let others = String::from_iter(BTreeSet::from_iter(others).into_iter().map(|other| format!(" --again '{other}'")));
     let whom = if others.is_empty() { "" } else { " for it and for the others named here" };
     format!("If another time is safe{whom}, give `resume` the option `--again '{name}'{others}`")
@@ -164,7 +164,7 @@ impl Coordinator {
         );
     }
 
-    fn is_allowed_again(&self, name: &str) -> bool {
+    pub(super) fn is_allowed_again(&self, name: &str) -> bool {
         self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name))
     }
 

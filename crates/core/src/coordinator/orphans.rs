@@ -148,8 +148,13 @@ impl Coordinator {
         }
     }
 
-    /// Holds every command, and `finally`, if the last root didn't see its engines off.
+    /// Holds every command, and `finally`, if the last root didn't see its engines off. A copy can't know which roots have come
+    /// since, so it waits in any case, and no orchestrator's word ends that.
     pub(super) fn outwait_earlier_root(&mut self) {
+        if self.settings.is_state_a_copy && !self.settings.single {
+            self.orphans.journalled = self.orphans.journalled.max(Some(self.settings.lease));
+            self.orphans.suspects.forget();
+        }
         let Some(lease) = self.orphans.journalled else { return self.orphans.suspects.clear() };
         self.orphans.earlier_until = Some(self.now.saturating_add(lease));
         self.direct(Directive::HoldCommands);

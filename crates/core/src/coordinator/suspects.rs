@@ -46,6 +46,11 @@ impl Suspects {
         (self.earlier, self.machine) = (Some(Vec::new()), None);
     }
 
+    /// There may have been roots that the journal doesn't know.
+    pub fn forget(&mut self) {
+        (self.earlier, self.machine) = (None, None);
+    }
+
     pub fn entries(&self) -> Vec<Entry> {
         let (Some(&Succession { incarnation, name, machine, .. }), Some(earlier)) =
             (self.succession.as_ref(), self.earlier())

@@ -1,7 +1,8 @@
 //! What has become of a run behind its row's back: elsewhere while it waited, or since the backup that the row is from.
 
 use super::{Supervision, sure};
-use crate::{Change, Driver};
+use crate::verdict::Stop;
+use crate::{Change, Driver, Heir};
 use offshoot_core::{Outcome, Status};
 
 impl<D: Driver> Supervision<D> {
@@ -25,6 +26,28 @@ impl<D: Driver> Supervision<D> {
         if !self.claim().has_new_id && self.driver.unless_cancelled(is_noted).await == Some(true) {
             self.driver.change(Change::NoteCancelling).await;
             self.driver.refresh().await;
+        }
+    }
+
+    /// Without replicas, ends a term that only a backup has as the last. One whose own root has just been replaced is that of
+    /// an original whose copy has taken the run, and leaves it there.
+    pub(super) async fn catch_up(&mut self, stop: &Stop) {
+        let Some(lineage) = self.lineage.clone() else { return };
+        if self.has_met_heir || stop.status() == Some(Status::Succeeded) {
+            return;
+        }
+        let tenure = self.claim().tenure;
+        let look = async move {
+            let keeper = sure(lineage.keeper().await).filter(|keeper| tenure.is_later(keeper));
+            let heir = sure(lineage.heir(&tenure.term).await).and_then(Heir::into_term);
+            keeper.or(heir.filter(|heir| tenure.is_later(heir)))
+        };
+        // The next root would need the store, but an ending or a cancel doesn't wait for it.
+        let is_ending = stop.ending.is_some() || self.claim().is_cancelling;
+        let later = if is_ending { self.driver.glance(look).await } else { self.driver.unless_cancelled(look).await };
+        if let Some(later) = later.flatten() {
+            self.driver.forget_root();
+            self.driver.change(Change::CatchUp(later)).await;
         }
     }
 

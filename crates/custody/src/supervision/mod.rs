@@ -103,6 +103,9 @@ impl<D: Driver> Supervision<D> {
                 return self.end_as_barred(why).await;
             }
             let stop = self.examine(end).await;
+            if was_adopted && !self.service.has_replicas {
+                self.catch_up(&stop).await;
+            }
             self.driver.refresh().await;
             if stop.status() == Some(Status::Cancelled) && stop.cause.is_none() && !self.claim().is_cancelling {
                 self.driver.yield_if_superseded().await;
@@ -148,7 +151,7 @@ impl<D: Driver> Supervision<D> {
         }
         self.forget_spent_again().await;
         self.driver.take_turn_in_group().await;
-        if self.claim().is_cancelling {
+        if self.claim().is_cancelling || self.claim().is_restored {
             return RootEnd::NeverStarted;
         }
         let mode = match take(&mut self.is_first) {

@@ -8,7 +8,7 @@ use super::database::{Db, values};
 use super::rows::{self, Cancel, Row};
 use crate::model::Run;
 use crate::{Error, Result, ServeOptions, blocking};
-use offshoot_run::group::{Member, Note, Place, number_at};
+use offshoot_run::group::{Member, Note, Place, doubt, number_at};
 
 /// A condition on the row `candidate`.
 pub const IS_FIRST: &str = "(candidate.group_name IS NULL OR NOT EXISTS (SELECT 1 FROM runs WHERE team = candidate.team
@@ -37,11 +37,11 @@ pub fn local_note(options: &ServeOptions, team: &str, group: &str) -> Note {
     Note(options.data.join("groups").join(hash(team, group).to_string()).to_string_lossy().into())
 }
 
-pub fn place(options: &ServeOptions, Row { run, group_number, .. }: &Row) -> Option<Place> {
+pub fn place(options: &ServeOptions, Row { run, group_number, may_have_begun, .. }: &Row) -> Option<Place> {
     let (group, member) = (run.group.clone()?, Member { number: *group_number, id: run.id.clone() });
     let earlier = |prefix| format!("{prefix}/.offshoot/groups/{}", hash(&run.team, &group));
     let earlier_note = options.shared_state().map(earlier);
-    Some(Place { note: note(options, &run.team, &group), group, member, earlier_note })
+    Some(Place { note: note(options, &run.team, &group), group, member, earlier_note, is_in_doubt: *may_have_begun })
 }
 
 pub async fn with_note<T: Send + 'static>(
@@ -57,6 +57,12 @@ pub async fn with_note<T: Send + 'static>(
 pub fn first(db: &dyn Db, team: &str, group: &str) -> Result<Option<String>> {
     let sql = "SELECT id FROM runs WHERE team = ?1 AND group_name = ?2 AND finished_at IS NULL ORDER BY number LIMIT 1";
     Ok(db.column(sql, values![team, group])?.pop())
+}
+
+/// The run that has its group's turn, or had it last.
+pub fn holder(db: &dyn Db, Row { run, .. }: &Row) -> Result<Option<Row>> {
+    let sql = "SELECT * FROM runs WHERE team = ?1 AND group_name = ?2 AND superseded_by IS NULL ORDER BY number LIMIT 1";
+    Ok(rows::all(db, sql, values![run.team, run.group])?.pop())
 }
 
 pub fn supersede_older(db: &dyn Db, Row { run, number, .. }: &Row) -> Result {
@@ -81,8 +87,11 @@ pub fn cancelled_by(db: &dyn Db, run: &Run) -> Result<Vec<Row>> {
     rows::all(db, sql, values![run.id, run.submitted_at])
 }
 
-pub fn check_not_superseded(run: &Run) -> Result {
-    let Some((later, group)) = run.superseded_by.as_ref().zip(run.group.as_ref()) else { return Ok(()) };
+pub fn check_not_superseded(Row { run, may_have_begun, .. }: &Row, again: &[String]) -> Result {
+    let Some(group) = &run.group else { return Ok(()) };
+    let Some(later) = &run.superseded_by else {
+        return doubt(group, again).filter(|_| *may_have_begun).map_or(Ok(()), |why| Err(Error::Conflict(why)));
+    };
     Err(Error::Conflict(format!(
         "run {later} of the group `{group}` has superseded it, and this one could undo that. Submit it again instead"
     )))

@@ -25,6 +25,8 @@ impl Pairing {
         let look = || -> offshoot_s3::Result<_> {
             Ok(match notes::read(&url(prefix))? {
                 Some(id) => Some(String::from_utf8_lossy(&id).into_owned()),
+                // A service without replicas notes keys too, but only a later release seals the prefix.
+                None if notes::read(&super::restores::seal_url(prefix))?.is_some() => None,
                 None => (has_any("keys")? || has_any("uploads")?).then(|| UNNAMED.into()),
             })
         };

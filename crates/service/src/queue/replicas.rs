@@ -64,11 +64,11 @@ pub fn is_any_alive(db: &dyn Db) -> Result<bool> {
 pub async fn join(queue: &Arc<Queue>) -> Result {
     // Its time may be from before this machine was restarted.
     _ = std::fs::remove_file(bulletin_path(queue));
-    let witness = beat(queue, Witness::default()).await?;
+    let heart = beat(queue, Heart::default()).await?;
     let (news_of_store, store_answered_at) = watch::channel(Instant::now());
     let lookout = Lookout::new(queue.options.shared_state().unwrap_or_default(), bulletin_path(queue));
     tokio::spawn(keep_probing_store(lookout, news_of_store));
-    tokio::spawn(keep_beating(queue.clone(), witness, store_answered_at));
+    tokio::spawn(keep_beating(queue.clone(), heart, store_answered_at));
     tokio::spawn(super::opening::keep_proving_key(queue.clone()));
     tokio::spawn(keep_reviewing_claims(queue.clone()));
     if queue.options.takes_runs() {
@@ -79,22 +79,39 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
     Ok(())
 }
 
-async fn beat(queue: &Queue, mut witness: Witness) -> Result<Witness> {
+#[derive(Clone, Copy, Default)]
+struct Heart {
+    witness: Witness,
+    /// The database's time at the last heartbeat that it has confirmed.
+    heard_at: Option<f64>,
+}
+
+/// Whether the database has lost a heartbeat that it had confirmed. It has then been restored, whatever its tables and
+/// connections look like.
+fn has_forgotten(db: &dyn Db, replica: &str, heard_at: f64) -> Result<bool> {
+    Ok(db.query("SELECT id FROM replicas WHERE id = ?1 AND heard_at >= ?2", values![replica, heard_at])?.is_empty())
+}
+
+async fn beat(queue: &Queue, Heart { mut witness, heard_at }: Heart) -> Result<Heart> {
     let (replica, takes_runs) = (queue.replica.clone(), queue.options.takes_runs());
-    let releases = queue.options.releases.clone();
+    let (releases, changes) = (queue.options.releases.clone(), queue.changes.clone());
     let beat = move |db: &dyn Db| {
-        heartbeat(db, &replica, db.now()?, &mut witness)?;
+        if heard_at.map_or(Ok(false), |time| has_forgotten(db, &replica, time))? {
+            changes.raise_all();
+        }
+        let now = db.now()?;
+        heartbeat(db, &replica, now, &mut witness)?;
         if takes_runs {
             let versions = Vec::from_iter(releases.versions().into_iter().filter(|it| !Releases::is_later(it)));
             offer_releases(db, &replica, &versions)?;
         }
-        Ok(witness)
+        Ok(Heart { witness, heard_at: Some(now) })
     };
     queue.database.heartbeat(beat).await
 }
 
 /// It alone logs an outage, for all who wait it out.
-async fn keep_beating(queue: Arc<Queue>, mut witness: Witness, mut store_answered_at: watch::Receiver<Instant>) {
+async fn keep_beating(queue: Arc<Queue>, mut heart: Heart, mut store_answered_at: watch::Receiver<Instant>) {
     let mut last_failure = None;
     loop {
         sleep(HEARTBEAT_PERIOD).await;
@@ -102,7 +119,7 @@ async fn keep_beating(queue: Arc<Queue>, mut witness: Witness, mut store_answere
             log!("the store doesn't answer, so other replicas may take this one's runs");
             _ = store_answered_at.changed().await;
         }
-        let failure = beat(&queue, witness).await.map(|later| witness = later).err().map(|error| error.to_string());
+        let failure = beat(&queue, heart).await.map(|later| heart = later).err().map(|error| error.to_string());
         match &failure {
             _ if failure == last_failure => {}
             Some(failure) => log!("{failure}. Runs carry on, and it is tried again"),

@@ -412,7 +412,9 @@ pub fn change(db: &dyn Db, row: &Row, change: &Change) -> Result<Option<Row>> {
         Change::ForgetAgain => forget_again(db, row),
         Change::Abandon => abandon(db, row),
         Change::CatchUp(term) => {
-            let columns = "replica = NULL, turn = '', turns = ?3, first_turn = ?4";
+            // Without replicas nobody takes an orphan, so the service goes on in that very term.
+            let columns = "turn = CASE replica WHEN '' THEN ?4 ELSE '' END, replica = CASE replica WHEN '' THEN '' END,
+                turns = ?3, first_turn = ?4";
             set_in_term(db, row, columns, values![row.tenure().count_at(term), term])
         }
     }
@@ -508,14 +510,25 @@ fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result
     one(db, sql, values![db.now()?, replica, term, id, is_cancelling])
 }
 
-/// For a queue that is a copy. Each open run gets a supervisor, which sees out any root that it has, and starts none. A state in
-/// object storage is no copy, and knows what its run has done.
-pub fn mark_restored(db: &dyn Db) -> Result {
-    db.execute("UPDATE runs SET may_have_begun = TRUE WHERE state_url IS NULL AND status != 'succeeded'", &[])?;
-    let sql = "UPDATE runs SET is_restored = TRUE WHERE state_url IS NULL AND finished_at IS NULL RETURNING *";
-    let open = all(db, sql, &[])?;
+#[derive(Clone, Copy)]
+pub enum States {
+    Local,
+    InBucket,
+}
+
+/// For runs that were submitted by `time`, and whose states have been copied along with the queue. Each open one gets a
+/// supervisor, which sees out any root that it has, and starts none. Gives those.
+pub fn mark_restored(db: &dyn Db, states: States, time: f64) -> Result<Vec<Row>> {
+    let is_copied = match states {
+        States::Local => "state_url IS NULL AND submitted_at <= ?1",
+        States::InBucket => "state_url IS NOT NULL AND submitted_at <= ?1",
+    };
+    let sql = format!("UPDATE runs SET may_have_begun = TRUE WHERE {is_copied} AND status != 'succeeded'");
+    db.execute(&sql, values![time])?;
+    let sql = format!("UPDATE runs SET is_restored = TRUE WHERE {is_copied} AND finished_at IS NULL RETURNING *");
+    let open = all(db, &sql, values![time])?;
     let mut unsupervised = open.iter().filter(|row| row.run.status != RunStatus::Running);
-    unsupervised.try_for_each(|row| dequeue(db, "", row, false).map(drop))
+    unsupervised.try_for_each(|row| dequeue(db, "", row, false).map(drop)).map(|()| open)
 }
 
 pub fn mark_as_maybe_begun(db: &dyn Db, id: &str) -> Result {
@@ -547,7 +560,7 @@ pub fn resume(db: &dyn Db, id: &str, again: &[String], queued_max: u32) -> Resul
         RunStatus::Waiting => return super::waiting::wake(db, id).and_then(|()| get(db, id)),
         status if !status.is_over() => return Ok(row),
         _ if row.is_moved => return Err(Error::Conflict(super::moving::CANNOT_GO_ON.into())),
-        _ => groups::check_not_superseded(&row.run)?,
+        _ => groups::check_not_superseded(&row, again)?,
     }
     shares::check_room(db, &row.run.team, queued_max)?;
     check_unused(db, &row.run.state)?;

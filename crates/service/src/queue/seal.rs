@@ -6,7 +6,9 @@
 
 use super::database::{Database, Db, from_json};
 use super::opening::{set, setting};
-use super::{ID_BYTES, rows};
+use super::rows::{self, States};
+use super::{ID_BYTES, restores};
+use crate::folder::RunFolder;
 use crate::{Error, Result, blocking, random_hex};
 use offshoot_graph::Release;
 use offshoot_os::file_identity;
@@ -23,6 +25,7 @@ const FOLDER: &str = "seal";
 const NEW: &str = "new";
 /// Release 0.4.0 gave each run that hadn't begun a file in here, which holds its own identity.
 const RUNS_FOLDER: &str = "seals";
+const OUTDATED: &str = "a later release has had this queue\n";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Noted {
@@ -72,18 +75,17 @@ impl Seal {
 }
 
 impl Noted {
-    /// If the queue is a copy, its open runs are [marked](rows::mark_restored), and it counts as an original from then on.
+    /// If the queue is a copy, its open runs are [stopped](restores::meet), and it counts as an original from then on.
     pub fn examine(db: &dyn Db, data: &Path) -> Result<Self> {
         let noted = setting(db, SETTING)?.as_deref().map(from_json::<Self>).transpose()?;
-        let is_a_copy = match noted {
+        let doubted_until = match noted {
             Some(noted) if noted.find(&data.join(FOLDER)).is_some() => return Ok(noted),
-            Some(_) => true,
-            None => was_copied_unsealed(db, data)?,
+            Some(_) => Some(f64::MAX),
+            None => unsealed_copy_time(db, data)?,
         };
-        if is_a_copy {
+        if let Some(time) = doubted_until {
             log!("the queue in `{}` is a copy or a restored backup, so its open runs go no further", data.display());
-            rows::mark_restored(db)?;
-            super::pipelines::forget_heads(db)?;
+            restores::meet(db, States::Local, time)?;
         }
         let identity = make(&data.join(FOLDER)).map_err(Error::cannot_write("seal the queue"))?;
         let noted = Self { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };
@@ -92,9 +94,8 @@ impl Noted {
 
     /// Or else the database that one of them belongs to would pass for the original.
     pub fn remove_others(&self, data: &Path) -> Result {
-        let files = data.join(FOLDER).read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-        let mut others = files.filter(|file| !file.ends_with(&self.name) && !file.ends_with(&self.last_name));
-        others.try_for_each(fs::remove_file).map_err(Error::cannot("seal the queue"))
+        let mut others = files_in(data, FOLDER).filter(|file| !file.ends_with(&self.name) && !file.ends_with(&self.last_name));
+        others.try_for_each(fs::remove_file).and_then(|()| outdate_those_of_runs(data)).map_err(Error::cannot("seal the queue"))
     }
 
     /// It is to be saved, and then [renamed](Self::rename). If the seal has gone, the next start finds a copy in any case.
@@ -123,19 +124,38 @@ impl Noted {
     }
 }
 
-/// For a database that names no seal, which is new or of an earlier release.
-fn was_copied_unsealed(db: &dyn Db, data: &Path) -> Result<bool> {
+/// For a database that names no seal, which is new or of an earlier release. If it is a copy, gives the time up to which its
+/// runs may have gone on in another.
+fn unsealed_copy_time(db: &dyn Db, data: &Path) -> Result<Option<f64>> {
     let unbegun = rows::all(db, "SELECT * FROM runs WHERE turns = 0", &[])?;
     // Nothing tells whether these are from a backup.
     for row in unbegun.iter().filter(|row| row.edition < Release::V0_4) {
         rows::mark_as_maybe_begun(db, &row.run.id)?;
     }
-    let files = |name| data.join(name).read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     // A power loss may have left one without its content.
     let differs = |file: PathBuf| {
-        fs::read_to_string(&file).is_ok_and(|noted| noted.ends_with('\n') && identity(&file).ok() != Some(noted))
+        fs::read_to_string(&file)
+            .is_ok_and(|noted| noted.ends_with('\n') && noted != OUTDATED && identity(&file).ok() != Some(noted))
     };
-    Ok(files(FOLDER).any(|file| !file.ends_with(NEW)) || files(RUNS_FOLDER).any(differs))
+    let open = db.column::<String>("SELECT id FROM runs WHERE finished_at IS NULL AND NOT may_have_begun", &[])?;
+    let has_copied_state = |id: &String| offshoot_storage::is_copied_state(&RunFolder::in_service(data, id).local_state);
+    if files_in(data, RUNS_FOLDER).any(differs) || open.iter().any(has_copied_state) {
+        return Ok(Some(f64::MAX));
+    }
+    // A later release has had the folder, but knows nothing of the runs that came after it last renewed its seal.
+    let seals = files_in(data, FOLDER).filter(|file| !file.ends_with(NEW));
+    let renewed = |file: PathBuf| file.metadata().map_or(f64::MAX, |it| file_identity(&it).changed_ns as f64 / 1e9);
+    Ok(seals.map(renewed).reduce(f64::max))
+}
+
+fn files_in(data: &Path, folder: &str) -> impl Iterator<Item = PathBuf> + use<> {
+    data.join(folder).read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// Or else release 0.4.0 would take its last database for the original, if that were put back.
+fn outdate_those_of_runs(data: &Path) -> io::Result<()> {
+    let mut valid = files_in(data, RUNS_FOLDER).filter(|file| fs::read(file).is_ok_and(|it| it != OUTDATED.as_bytes()));
+    valid.try_for_each(|file| fs::write(&file, OUTDATED).and_then(|()| File::open(file)?.sync_all()))
 }
 
 /// Earlier seals stay, since the database may yet fail to take this one. Gives its identity.

@@ -78,7 +78,10 @@ impl Driver for Supervisor {
     }
 
     async fn change(&self, change: Change) {
-        self.change_row(move |db, row| rows::change(db, row, &change)).await;
+        let changed = self.change_row(move |db, row| rows::change(db, row, &change)).await;
+        if let Some(row) = changed.filter(|row| row.term != self.row.term && !self.queue.is_shared()) {
+            super::start(&self.queue, row, None);
+        }
     }
 
     async fn count_death(&self, how: &str, ending: Option<f64>) {
@@ -275,7 +278,14 @@ impl Driver for Supervisor {
     }
 
     async fn take_turn_in_group(&mut self) {
-        Self::take_turn_in_group(self).await;
+        let mut is_examined = self.queue.is_bucket_examined.subscribe();
+        if self.row.term_in_store().is_some() && !self.queue.is_shared() && self.claim().was_submitted_earlier {
+            self.unless_cancelled(async { _ = is_examined.wait_for(|is_done| *is_done).await }).await;
+            self.refresh().await;
+        }
+        if !self.row.is_restored {
+            Self::take_turn_in_group(self).await;
+        }
     }
 
     async fn yield_if_superseded(&mut self) {

@@ -1,16 +1,20 @@
 //! Keeps a [group's order](crate::queue::groups) where the database can't.
 //!
-//! A restored database may have forgotten a later run, so no run gets a root before it has read its group's note.
+//! A restored database may have forgotten a later run, so no run gets a root before it has read its group's note. The turn
+//! is held by whichever root works on an earlier member's state, however that was started. The next run gets it once that root
+//! has let go, or has been fenced and outwaited.
 
 use super::Supervisor;
 use crate::queue::groups::{self, with_note};
-use crate::queue::{GLANCE_TIME_MAX, Queue, persist};
+use crate::queue::rows::Row;
+use crate::queue::{GLANCE_TIME_MAX, Queue, persist, restores};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
-use offshoot_custody::Driver;
+use offshoot_custody::{BY_HAND, Driver};
 use offshoot_run::Record;
-use offshoot_run::group::{Note, Place};
-use offshoot_run::term::Term;
+use offshoot_run::group::{Note, Place, sign_of_work};
+use offshoot_run::residence::is_last_root_by_hand;
+use offshoot_run::term::{Term, is_held_by_hand};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,14 +49,17 @@ impl Supervisor {
             let member = member.clone();
             with_note(&note, move |note| note.add(&member))
         };
+        let submission = persist(|| queue.submission(&member.id)).await.unwrap_or_default();
+        let (supersedes, own) = (submission.supersede, restores::commands_outlive_root_by(&submission));
         let take = async {
             if !members.contains(&member) {
                 persist(add).await;
             }
             for earlier in members.iter().filter(|it| it.id != member.id).cloned() {
-                outlast(&queue, &earlier.id).await;
+                outlast(&queue, &earlier.id, supersedes).await;
                 _ = with_note(&note, move |note| note.remove(&earlier)).await;
             }
+            sleep(persist(|| queue.database.read(move |db| restores::turn_in_doubt_for(db, own))).await).await;
         };
         self.unless_cancelled(take).await;
     }
@@ -79,43 +86,58 @@ impl Supervisor {
     pub(super) async fn outwait_commands_for_group(&self) {
         if self.row.run.group.is_some() {
             let submission = persist(|| self.queue.submission(&self.row.run.id)).await.unwrap_or_default();
-            let options = || -> Result<_> { Ok(submission.given_options()?.parse()?) };
-            sleep(options().map_or(Duration::ZERO, |options| options.lease + options.grace)).await;
+            sleep(restores::commands_outlive_root_by(&submission)).await;
         }
     }
 }
 
-/// Waits until another run has stopped for certain. No supervisor sees to that if the database has forgotten its last term.
-async fn outlast(queue: &Queue, id: &str) {
+/// Waits until an earlier run's turn is over. One that `supersedes` it doesn't wait for its work.
+async fn outlast(queue: &Queue, id: &str, supersedes: bool) {
     let local = || queue.folder(id).local_state.to_string_lossy().into();
-    let state: &String = &queue.options.state.as_ref().map_or_else(local, |prefix| format!("{prefix}/{id}"));
-    let ask = || reports::ask_root(queue.folder(id), state.into(), Request::Status);
+    let unknown = || queue.options.state.as_ref().map_or_else(local, |prefix| format!("{prefix}/{id}"));
+    let state = &persist(|| queue.row_if_any(id)).await.map_or_else(unknown, |row| row.run.state);
+    let request = || if supersedes { Request::CancelMain } else { Request::Status };
+    let ask = || reports::ask_root(queue.folder(id), state.into(), request());
     while ask().await.is_some() {
         sleep(ASK_PERIOD).await;
     }
-    if !reports::is_url(state) || !is_left_running(queue, id, state).await {
+    if !is_held(queue, id, state).await {
         return;
     }
     let Some((lease, grace)) = on_state(state, lease_and_grace).await else { return };
-    let mut heard = Instant::now();
-    while heard.elapsed() < lease * 3 / 4 {
-        sleep(ASK_PERIOD).await;
-        if ask().await.is_some() {
-            heard = Instant::now();
+    // A local root that doesn't answer is dead.
+    if reports::is_url(state) {
+        let look = |state: &str| sign_of_work(state.as_ref()).map_err(Error::cannot("look for a run's last root"));
+        let (mut heard, mut sign) = (Instant::now(), None);
+        while heard.elapsed() < lease * 3 / 4 {
+            sleep(ASK_PERIOD).await;
+            let last_sign = std::mem::replace(&mut sign, on_state(state, look).await);
+            if ask().await.is_some() || sign != last_sign && !supersedes {
+                heard = Instant::now();
+            }
         }
-    }
-    if is_left_running(queue, id, state).await {
+        if !is_held(queue, id, state).await {
+            return;
+        }
         on_state(state, fence).await;
-        sleep(lease + grace).await;
     }
+    sleep(lease + grace).await;
 }
 
-async fn is_left_running(queue: &Queue, id: &str, state: &str) -> bool {
+/// Whether the state's last root has neither said that it has ended, nor been seen out by this queue.
+async fn is_held(queue: &Queue, id: &str, state: &str) -> bool {
+    if !reports::is_url(state) {
+        let look = |state: &str| Ok(is_last_root_by_hand(state.as_ref()) && offshoot_run::is_interrupted(state.as_ref()));
+        return on_state(state, look).await;
+    } else if on_state(state, |state| is_held_by_hand(state).map_err(Error::cannot("look for a run's last root"))).await {
+        return true;
+    }
     let last = |state: &str| Term::last(state).map_err(Error::cannot("look for a run's last root"));
-    let Some(keeper) = on_state(state, last).await else { return false };
-    let row = persist(|| queue.row_if_any(id)).await;
-    !row.is_some_and(|row| row.run.status.is_over() && !row.tenure().is_later(&keeper.name))
-        && keeper.name.starts_with(id)
+    let Some(keeper) = on_state(state, last).await.filter(|it| !it.name.starts_with(BY_HAND)) else { return false };
+    let is_seen_out = |row: Row| {
+        row.run.status.is_over() && row.tenure().count_at(&keeper.name).is_some_and(|count| count <= row.terms)
+    };
+    !persist(|| queue.row_if_any(id)).await.is_some_and(is_seen_out)
         && super::notes::ending(state, &keeper.name).await.is_none()
 }
 

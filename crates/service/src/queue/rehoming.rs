@@ -1,0 +1,58 @@
+//! A root that is started by hand finds its group's note through its state. So when the notes get another place, as with a new
+//! `--state` or a copy of the data folder, each state that could be resumed is told. That includes those of release 0.4.0, which
+//! name no group.
+
+use super::database::{Db, values};
+use super::opening::{set, setting};
+use super::rows::{self, Row};
+use super::{Queue, groups, persist};
+use crate::{Error, Result, blocking};
+use offshoot_run::group::Place;
+use std::sync::Arc;
+
+/// Where the states were last told that the notes are.
+const SETTING: &str = "groups' notes";
+const BATCH_RUNS_MAX: u32 = 256;
+
+/// They are to be told anew.
+pub fn forget_telling(db: &dyn Db) -> Result {
+    db.execute("DELETE FROM settings WHERE name = ?1", values![SETTING])
+}
+
+pub async fn tell_states(queue: Arc<Queue>) {
+    let home = queue.options.state.clone().unwrap_or_else(|| queue.options.data.to_string_lossy().into());
+    if persist(|| queue.database.read(|db| setting(db, SETTING))).await.as_ref() == Some(&home) {
+        return;
+    }
+    let mut before = i64::MAX;
+    while let Some(number) = persist(|| tell_some(&queue, before)).await {
+        before = number;
+    }
+    persist(|| {
+        let home = home.clone();
+        queue.database.write(move |db| set(db, SETTING, &home))
+    })
+    .await;
+}
+
+/// The latest go first. Gives the number of the last that it has told.
+async fn tell_some(queue: &Arc<Queue>, before: i64) -> Result<Option<i64>> {
+    let read = move |db: &dyn Db| {
+        let sql = "SELECT * FROM runs WHERE number < ?1 AND group_name IS NOT NULL AND status != 'succeeded' AND turns > 0
+            AND home = '' ORDER BY number DESC LIMIT ?2";
+        let with_holder = |row: Row| Ok((groups::holder(db, &row)?, row));
+        rows::all(db, sql, values![before, BATCH_RUNS_MAX])?.into_iter().map(with_holder).collect::<Result<Vec<_>>>()
+    };
+    let (batch, queue) = (queue.database.search(read).await?, queue.clone());
+    let last = batch.last().map(|(_, row)| row.number);
+    let tell = move |(holder, row): (Option<Row>, Row)| {
+        if let Some(Place { note, member, .. }) = holder.and_then(|it| groups::place(&queue.options, &it)) {
+            note.add(&member)?;
+        }
+        let row = queue.located(row);
+        groups::place(&queue.options, &row).map_or(Ok(()), |place| place.leave_in(row.run.state.as_ref()))
+    };
+    blocking(move || batch.into_iter().try_for_each(tell).map_err(Error::cannot("tell a run's state of its group")))
+        .await?;
+    Ok(last)
+}

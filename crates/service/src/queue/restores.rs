@@ -1,0 +1,88 @@
+//! What follows once the queue, or its bucket, has turned out to be a copy.
+//!
+//! A bucket that stays is the witness of all that a restored database has lost. One that is restored too is none, so it has a
+//! seal as [a data folder does](super::seal): an empty object, whose time the database knows.
+
+use super::database::{Db, from_json};
+use super::opening::{first, set, setting};
+use super::rows::{self, States};
+use super::{Queue, persist};
+use crate::model::Submission;
+use crate::{Error, Result, blocking};
+use offshoot_s3::{Object, notes, wait};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+const SETTING: &str = "restored";
+
+/// The last time that the queue was found to be a copy. Its original's commands may outlive that by their lease and grace.
+#[derive(Serialize, Deserialize)]
+struct Restore {
+    at: f64,
+    /// The longest of those among the open runs of groups.
+    commands_last: Duration,
+}
+
+pub fn commands_outlive_root_by(submission: &Submission) -> Duration {
+    let options = || -> Result<_> { Ok(submission.given_options()?.parse()?) };
+    options().map_or(Duration::ZERO, |options| options.lease + options.grace)
+}
+
+/// Stops the open runs that were submitted by `time`, and have states of this kind.
+pub fn meet(db: &dyn Db, states: States, time: f64) -> Result {
+    let mut commands_last = Duration::ZERO;
+    for row in rows::mark_restored(db, states, time)?.iter().filter(|row| row.run.group.is_some()) {
+        let submission = rows::submission(db, &row.run.id)?.unwrap_or_default();
+        commands_last = commands_last.max(commands_outlive_root_by(&submission));
+    }
+    set(db, SETTING, &serde_json::json!(Restore { at: db.now()?, commands_last }).to_string())?;
+    super::rehoming::forget_telling(db).and_then(|()| super::pipelines::forget_heads(db))
+}
+
+/// For how long a group's turn may still be held by a run that a restore has forgotten. One that the queue lacks altogether
+/// is taken to be like the run that asks, whose commands last for `own`.
+pub fn turn_in_doubt_for(db: &dyn Db, own: Duration) -> Result<Duration> {
+    let Some(Restore { at, commands_last }) = setting(db, SETTING)?.as_deref().map(from_json).transpose()? else {
+        return Ok(Duration::ZERO);
+    };
+    let passed = Duration::try_from_secs_f64(db.now()? - at).unwrap_or_default();
+    Ok(commands_last.max(own).saturating_sub(passed))
+}
+
+pub fn seal_url(prefix: &str) -> String {
+    format!("{prefix}/.offshoot/seal")
+}
+
+impl Queue {
+    /// No root starts before this has been done. Without replicas, the service answers meanwhile.
+    pub(super) async fn examine_bucket(self: Arc<Self>) {
+        if let Some(prefix) = &self.options.state
+            && persist(|| self.is_bucket_a_copy(prefix)).await
+        {
+            log!("`{prefix}` is a copy or a restored backup, so its open runs go no further");
+            self.find_unanswered_claims().await;
+        }
+        self.is_bucket_examined.send_replace(true);
+    }
+
+    async fn is_bucket_a_copy(&self, prefix: &str) -> Result<bool> {
+        let url = seal_url(prefix);
+        let (name, opened_at) = (url.clone(), self.opened_at);
+        let look = move || {
+            let head = || wait(Object::parse(&url)?.head());
+            head()?.map_or_else(|| notes::write_if_new(&url, Vec::new()).and_then(|()| head()), |head| Ok(Some(head)))
+        };
+        let unavailable = |why: String| Error::Unavailable(format!("cannot read the seal of --state: {why}"));
+        let head = blocking(move || look().map_err(|error| unavailable(error.to_string()))).await?;
+        let made = head.ok_or_else(|| unavailable("it has just been removed".into()))?.modified_s.to_string();
+        let compare = move |db: &dyn Db| {
+            let is_a_copy = first(db, &name, &made)? != made;
+            if is_a_copy {
+                set(db, &name, &made).and_then(|()| meet(db, States::InBucket, opened_at))?;
+            }
+            Ok(is_a_copy)
+        };
+        self.database.write(compare).await
+    }
+}
