@@ -1,5 +1,6 @@
 //! The operator's file of pipelines.
 
+use crate::schedule::zone_named;
 use crate::{Api, Forge, Kind, Result, Schedule};
 use offshoot_run::GivenOptions;
 use offshoot_storage::git::Remote;
@@ -94,7 +95,7 @@ pub fn parse(
         let mut pipelines = Vec::<Pipeline>::new();
         for entry in file.pipeline {
             let span = entry.name.span();
-            let pipeline = entry.check(path.parent().unwrap_or(path), name_place)?;
+            let pipeline = entry.check(text, path.parent().unwrap_or(path), name_place)?;
             if pipelines.iter().any(|earlier| earlier.name == pipeline.name) {
                 return Err((span, format!("there is already a pipeline `{}`", pipeline.name)));
             }
@@ -121,14 +122,18 @@ fn require(holds: bool, why: &str) -> Result {
     if holds { Ok(()) } else { Err(why.into()) }
 }
 
-/// Each value as on a command line.
+/// Each value as on a command line, so a number or a date stays as it is written in the `file`.
 fn words(
+    file: &str,
     table: Option<BTreeMap<String, Spanned<toml::Value>>>,
     check: impl Fn(&str, &str) -> Result,
 ) -> Result<BTreeMap<String, String>, Mistake> {
     let word = |(name, value): (String, Spanned<toml::Value>)| {
-        let text =
-            value.get_ref().as_str().map_or_else(|| serde_json::json!(value.get_ref()).to_string(), String::from);
+        let text = match value.get_ref() {
+            toml::Value::String(text) => text.clone(),
+            toml::Value::Array(_) | toml::Value::Table(_) => serde_json::json!(value.get_ref()).to_string(),
+            _ => file[value.span()].into(),
+        };
         checked(&value, |_| check(&name, &text)).map(|()| (name, text))
     };
     table.into_iter().flatten().map(word).collect()
@@ -141,7 +146,7 @@ fn check_option(name: &str, value: &str) -> Result {
 }
 
 impl Entry {
-    fn check(self, folder: &Path, name_place: NamePlace<'_>) -> Result<Pipeline, Mistake> {
+    fn check(self, text: &str, folder: &Path, name_place: NamePlace<'_>) -> Result<Pipeline, Mistake> {
         let name = checked(&self.name, |name| {
             let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
             let why = format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, `-` and `_`");
@@ -187,8 +192,9 @@ impl Entry {
             None => Vec::from_iter([Kind::Push].into_iter().chain(forge.map(|_| Kind::PullRequest))),
         };
         let branch = |pattern: &String| check_branch(pattern).map(|()| pattern.clone());
-        let zone =
-            if_given(&self.time_zone, |zone| zone.parse().map_err(|_| "expected a zone such as Europe/Berlin".into()))?;
+        let zone = if_given(&self.time_zone, |zone| {
+            require(zone_named(zone).is_some(), "expected a zone such as Europe/Berlin").map(|()| zone.clone())
+        })?;
         let poll = if_given(&self.poll, |time| {
             offshoot_lang::parse_duration(time)
                 .and_then(|time| require(time >= POLL_MIN, "that is too often").map(|()| time))
@@ -203,15 +209,15 @@ impl Entry {
             program,
             on,
             branches: self.branches.map(|names| names.iter().map(|it| checked(it, branch)).collect()).transpose()?,
-            schedule: if_given(&self.schedule, |text| Schedule::new(text, zone.unwrap_or(chrono_tz::UTC)))?,
+            schedule: if_given(&self.schedule, |text| Schedule::new(text, zone.as_deref().unwrap_or("UTC")))?,
             poll: poll.unwrap_or(if hook_secret_file.is_some() { POLL_WITH_HOOKS } else { POLL_WITHOUT_HOOKS }),
             supersede: self.supersede.unwrap_or(true),
             forge,
             api_url,
             token_file,
             hook_secret_file,
-            options: words(self.options, check_option)?,
-            parameters: words(self.parameters, |name, _| require(name != "event", "the service gives `event`"))?,
+            options: words(text, self.options, check_option)?,
+            parameters: words(text, self.parameters, |name, _| require(name != "event", "the service gives `event`"))?,
             secrets: self.secrets.into_iter().flatten().map(secret).collect::<Result<_, _>>()?,
             places: places.collect::<Result<Vec<_>, _>>()?.concat(),
             approvers: self.approvers,
@@ -238,6 +244,10 @@ fn check_branch(pattern: &str) -> Result {
     require(is_plain, "a branch is a name such as `main`, in which only `*` is special. List each one that is wanted")
 }
 
+pub(crate) fn key_of(name: &str, repository: &str) -> String {
+    format!("{name}-{}", &blake3::hash(repository.as_bytes()).to_hex()[..16])
+}
+
 fn matches(pattern: &str, name: &str) -> bool {
     let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
     let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
@@ -252,7 +262,19 @@ impl Pipeline {
 
     /// What its heads and its mirror are kept under. With another repository, it starts afresh.
     pub fn key(&self) -> String {
-        format!("{}-{}", self.name, &blake3::hash(self.repository.as_bytes()).to_hex()[..16])
+        key_of(&self.name, &self.repository)
+    }
+
+    /// Names its login at its forge, which is what the forge's limits are for.
+    pub fn account(&self) -> String {
+        let origin = self.api_url.as_ref().map(|url| url.origin().ascii_serialization()).unwrap_or_default();
+        let file = self.token_file.as_deref().map(|path| path.strip_prefix(&self.folder).unwrap_or(path));
+        format!("{origin} {}", file.unwrap_or(Path::new("")).display())
+    }
+
+    /// The one that gets its statuses.
+    pub fn forge_to_tell(&self) -> Option<Forge> {
+        self.forge.filter(|_| self.token_file.is_some())
     }
 
     /// The files that hold its keys.
@@ -343,6 +365,18 @@ pub(crate) mod tests {
         let with_login = read(&LEAST.replace("//", "//me:hunter2@")).unwrap_err();
         assert!(with_login.contains("line 3") && !with_login.contains("hunter2"));
         assert_eq!(read(&format!("\u{feff}{}", LEAST.replace('\n', "\r\n"))).unwrap()[0].name, "web");
+    }
+
+    #[test]
+    fn a_parameter_stays_as_it_is_written() {
+        let given = "parameters = { a = 3.10, b = 2026-03-01, c = 0x10, d = true, e = [1, 'x'] }";
+        let marked = read(&format!("\u{feff}{LEAST}{given}")).unwrap().remove(0);
+        for pipeline in [with(given), marked] {
+            assert_eq!(
+                Vec::from_iter(pipeline.parameters.values()),
+                ["3.10", "2026-03-01", "0x10", "true", "[1,\"x\"]"]
+            );
+        }
     }
 
     #[test]

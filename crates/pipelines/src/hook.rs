@@ -1,4 +1,4 @@
-//! Checks and reads what a forge sends. Nothing of it is used but a ref's name, commits' ids and a pull request's two sides.
+//! Checks and reads what a forge sends. Nothing of it is used but a ref's name, and a pull request if there is no token to ask with.
 
 use crate::file::read_key;
 use crate::{Forge, Pipeline, PullRequest, is_commit_id};
@@ -10,7 +10,8 @@ use serde_json::Value;
 /// Where to look.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Hint {
-    Push { ref_name: String, before: Option<String> },
+    /// With the name of the ref.
+    Push(String),
     PullRequest(PullRequest),
 }
 
@@ -95,12 +96,13 @@ impl Forge {
             }
             let found = self.read_pull_request(&described);
             let found = found.ok_or(HookError::Malformed("the pull request lacks its number, commit or target"))?;
-            return Ok((found.is_open && json["action"] != "closed").then_some(Hint::PullRequest(found)));
+            let is_open = found.is_open && json["action"] != "closed";
+            return Ok(Some(Hint::PullRequest(PullRequest { is_open, ..found })));
         }
-        let commit = |field: &str| json[field].as_str().filter(|id| is_commit_id(id)).map(String::from);
         let is_pushed = |name: &&str| name.starts_with("refs/heads/") || name.starts_with("refs/tags/");
-        let ref_name = json["ref"].as_str().filter(is_pushed).filter(|_| commit("after").is_some());
-        Ok(ref_name.map(|name| Hint::Push { ref_name: name.into(), before: commit("before") }))
+        let ref_name =
+            json["ref"].as_str().filter(is_pushed).filter(|_| json["after"].as_str().is_some_and(is_commit_id));
+        Ok(ref_name.map(|name| Hint::Push(name.into())))
     }
 }
 
@@ -140,9 +142,6 @@ mod tests {
                 format!("payload=%7B%22ref%22:+%22refs/heads/a%2Bb%22,%22after%22:%22{}%22%7D", digit.repeat(40));
             Forge::GitHub.read(&form, body.as_bytes()).unwrap()
         };
-        assert_eq!(
-            [read("a"), read("0")],
-            [Some(Hint::Push { ref_name: "refs/heads/a+b".into(), before: None }), None]
-        );
+        assert_eq!([read("a"), read("0")], [Some(Hint::Push("refs/heads/a+b".into())), None]);
     }
 }

@@ -1,15 +1,15 @@
 //! A pipeline's bare copy of its repository. It may be removed at any time. Every call blocks.
 
 use crate::file::read_key;
-use crate::{Pipeline, Result, is_commit_id};
+use crate::{Pipeline, Result, Trigger, is_commit_id};
 use offshoot_storage::git::Remote;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-/// They would make an archive differ from a checkout.
-const ATTRIBUTES: &str = "* -export-ignore -export-subst\n";
+/// The first two would make an archive differ from a checkout. A filter, such as that of LFS, would run the machine's programs.
+const ATTRIBUTES: &str = "* -export-ignore -export-subst -filter\n";
 
 /// In a mirror, the ref that `HEAD` named in the last listing.
 const DEFAULT_FILE: &str = "default-ref";
@@ -83,9 +83,17 @@ impl Mirror {
         self.git(&["rev-list", "--quiet", "--objects", &format!("{commit}^{{commit}}"), "--not", "--all"]).is_ok()
     }
 
+    /// Of an object that has been fetched. A tag may lead to a tree or a file.
+    pub fn is_commit(&self, id: &str) -> Result<bool> {
+        let kind =
+            self.git(&["cat-file", "-t", id]).map_err(|_| format!("{id} has gone while it was being fetched"))?;
+        Ok(kind == b"commit\n")
+    }
+
     /// Each is the name of a ref that the server has listed, or else the commit's id, and then that id.
     /// No two calls may overlap.
     pub fn fetch(&self, wanted: &[(&str, &str)]) -> Result {
+        wanted.first().map_or(Ok(()), |(_, commit)| self.make(commit)).or_else(|error| self.mend(error))?;
         let lacking = Vec::from_iter(wanted.iter().filter(|(_, commit)| !self.has(commit)));
         let Some((_, first)) = lacking.first() else { return Ok(()) };
         // They take turns at a few refs, so that git can drop what is old.
@@ -112,6 +120,12 @@ impl Mirror {
         written.map_err(|error| format!("cannot write `{}`: {error}", attributes.display()))
     }
 
+    /// Call it when reading has failed, so that the next fetch goes better. Nothing may fetch meanwhile.
+    pub fn mend<T>(&self, error: String) -> Result<T> {
+        self.clear_if_damaged();
+        Err(error)
+    }
+
     /// A crash may have left a lock, or half an object. Says whether it has cleared anything.
     fn clear_if_damaged(&self) -> bool {
         let files =
@@ -119,7 +133,7 @@ impl Mirror {
         let locks = files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == "lock"));
         let had_locks = locks.filter(|path| fs::remove_file(path).is_ok()).count() > 0;
         had_locks
-            || self.git(&["fsck", "--connectivity-only", "--no-dangling"]).is_err()
+            || self.git(&["fsck", "--no-dangling"]).is_err()
                 && fs::remove_dir_all(&self.folder).and_then(|()| fs::create_dir(&self.folder)).is_ok()
     }
 
@@ -128,13 +142,15 @@ impl Mirror {
     }
 
     /// Without a base, every file is. One that was renamed is there under both names.
-    pub fn changed(&self, base: Option<&str>, commit: &str) -> Result<Vec<String>> {
+    pub fn changed(&self, Trigger { base, tried, commit, .. }: &Trigger) -> Result<Vec<String>> {
+        let differing =
+            |other: &String| self.git(&["diff-tree", "-r", "-z", "--name-only", "--no-renames", other, commit]);
         let names = match base {
-            Some(base) => self.git(&["diff-tree", "-r", "-z", "--name-only", "--no-renames", base, commit])?,
+            Some(base) => tried.iter().chain([base]).map(differing).collect::<Result<Vec<_>>>()?.concat(),
             None => self.git(&["ls-tree", "-r", "-z", "--name-only", commit])?,
         };
-        let names = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
-        Ok(names.map(|name| String::from_utf8_lossy(name).into()).collect())
+        let names = BTreeSet::from_iter(names.split(|&byte| byte == 0).filter(|name| !name.is_empty()));
+        Ok(names.into_iter().map(|name| String::from_utf8_lossy(name).into()).collect())
     }
 
     /// The inner error is the commit's own fault.
@@ -145,6 +161,7 @@ impl Mirror {
             [_, "blob", id, bytes] if bytes.parse().is_ok_and(|bytes: usize| bytes <= bytes_max) => {
                 self.git(&["cat-file", "blob", id]).map(Ok)
             }
+            [_, "blob", id, "BAD"] => Err(format!("the mirror's object {id} is damaged")),
             [_, "blob", ..] => Ok(Err(io::Error::other("it is too large"))),
             _ => Ok(Err(io::Error::other("the commit has no such file"))),
         }

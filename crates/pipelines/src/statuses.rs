@@ -1,5 +1,6 @@
 //! The status of each of a run's top-level jobs, which follows from its events.
 
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -7,17 +8,25 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 const JOBS_MAX: usize = 64;
 const NAME_BYTES_MAX: usize = 100;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// From the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum State {
+    Succeeded,
     Queued,
     Running,
-    Succeeded,
-    Failed,
     /// It has neither succeeded nor failed, and won't.
     Stopped,
+    Failed,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+impl State {
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Queued | Self::Running)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
     pub description: String,
@@ -25,7 +34,7 @@ pub struct Status {
 
 #[derive(Default)]
 pub struct Jobs {
-    /// Those that have begun, each with the commands whose last attempt failed.
+    /// Those that have begun, each with the commands whose last attempt failed, and the steps whose failure it has caught.
     begun: BTreeMap<String, BTreeSet<String>>,
     /// With the step that failed, if one did.
     finished: HashMap<String, Option<String>>,
@@ -38,10 +47,6 @@ fn job_of(step: &str) -> &str {
 }
 
 impl Jobs {
-    pub fn names(&self) -> impl Iterator<Item = &String> {
-        self.begun.keys()
-    }
-
     /// For a job whose events may be lost.
     pub fn begin(&mut self, name: &str) {
         if self.begun.len() < JOBS_MAX && name.len() <= NAME_BYTES_MAX {
@@ -59,6 +64,9 @@ impl Jobs {
             "job_finished" => {
                 self.told.insert(name.into());
                 self.finished.insert(name.into(), subgraph.map(String::from));
+                if let Some((failed, step)) = self.begun.get_mut(name).zip(event["caught"].as_str()) {
+                    failed.insert(step.into());
+                }
             }
             "run_finished" if let Some(step) = subgraph.filter(|_| event["status"] == "failed") => {
                 self.finished.entry(job_of(step).into()).or_insert(Some(step.into()));
@@ -77,17 +85,16 @@ impl Jobs {
         }
     }
 
-    /// By the jobs' names.
+    /// By the jobs' names. One that has caught a failure is only as good as its run.
     pub fn statuses(&self, run: State) -> impl Iterator<Item = (&String, Status)> {
-        let is_open = matches!(run, State::Queued | State::Running);
         self.begun.iter().map(move |(name, failed_commands)| {
             let failed = |step| (State::Failed, format!("`{step}` failed"));
             let (state, description) = match (self.finished.get(name), failed_commands.first()) {
-                (finished, _) if run == State::Succeeded || finished == Some(&None) => {
+                (finished, caught) if run == State::Succeeded || finished == Some(&None) && caught.is_none() => {
                     (State::Succeeded, "succeeded".into())
                 }
                 (Some(Some(step)), _) => failed(step),
-                _ if is_open => (State::Running, "running".into()),
+                _ if run.is_open() => (State::Running, "running".into()),
                 (_, Some(command)) => failed(command),
                 _ => (State::Stopped, "the run ended before this job did".into()),
             };

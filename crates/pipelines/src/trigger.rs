@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 pub const RESERVED_PREFIX: &str = "(pipeline) ";
 /// A longer name of a ref is cut, so that groups and statuses can hold it.
 const SHOWN_BYTES_MAX: usize = 80;
+/// With the other parameters, it fits in what the service takes.
+const CHANGED_BYTES_MAX: usize = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,27 +33,28 @@ pub struct Trigger {
     pub commit: String,
     /// The commit that it is compared with.
     pub base: Option<String>,
-    /// A pull request's.
+    /// The commits after `base` that have had runs, which may have acted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tried: Vec<String>,
+    /// These three are a pull request's. Only GitLab's has the last, which is the name of its branch.
     pub number: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
     /// Its code is a stranger's.
     pub is_fork: bool,
     /// It gets the pipeline's secrets, places and approvers.
     pub is_protected: bool,
 }
 
-/// What was last seen of a ref.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Head {
-    /// It rises with each change. For a schedule, it is the Unix time that was last due.
-    pub count: i64,
-    pub commit: String,
-    /// None if that commit was only noted.
-    pub run: Option<String>,
+fn short(name: &str) -> &str {
+    name.strip_prefix("refs/heads/").or(name.strip_prefix("refs/tags/")).unwrap_or(name)
 }
 
 /// Distinct refs give distinct texts, which have no comma.
 fn shown(name: &str) -> String {
-    let name = name.strip_prefix("refs/heads/").or(name.strip_prefix("refs/tags/")).unwrap_or(name);
+    let name = short(name);
     let is_plain = |it: char| it != ',' && !it.is_control() && !it.is_whitespace() && it.len_utf8() < 4;
     let start = String::from_iter(name[..name.floor_char_boundary(SHOWN_BYTES_MAX)].chars().filter(|&it| is_plain(it)));
     // No ref has a `~`.
@@ -73,13 +76,28 @@ impl Trigger {
         format!("{} ({})", self.pipeline, self.lane())
     }
 
+    /// A branch's pushes and its schedule share one, so that neither deploys over the other's later commit.
     pub fn group(&self) -> String {
-        format!("{RESERVED_PREFIX}{} {}", self.pipeline, self.lane())
+        let lane = if self.kind == Kind::Schedule { shown(&self.ref_name) } else { self.lane() };
+        format!("{RESERVED_PREFIX}{} {lane}", self.pipeline)
+    }
+
+    pub fn pipeline_key(&self) -> String {
+        crate::file::key_of(&self.pipeline, &self.repository)
+    }
+
+    /// The ref to which GitLab is to tie its statuses. A fork's branch isn't in the repository.
+    pub(crate) fn short_ref(&self) -> String {
+        self.source.as_deref().filter(|_| !self.is_fork).unwrap_or(short(&self.ref_name)).into()
+    }
+
+    pub fn context_of_pulls(pipeline: &str) -> String {
+        format!("{pipeline} (pull request)")
     }
 
     /// The name of its status. That of all pull requests is the same, so that a forge can require it.
     pub fn context(&self) -> String {
-        if self.kind == Kind::PullRequest { format!("{} (pull request)", self.pipeline) } else { self.run_name() }
+        if self.kind == Kind::PullRequest { Self::context_of_pulls(&self.pipeline) } else { self.run_name() }
     }
 
     pub fn labels(&self) -> BTreeMap<String, String> {
@@ -87,21 +105,20 @@ impl Trigger {
     }
 
     pub fn options(&self, pipeline: &Pipeline, main_ref: &str) -> BTreeMap<String, String> {
-        let of_branch = |name: &str| format!("{RESERVED_PREFIX}{} {}", self.pipeline, shown(name));
-        let scope = if self.kind == Kind::Schedule { of_branch(&self.ref_name) } else { self.group() };
+        let (scope, main) = (self.group(), format!("{RESERVED_PREFIX}{} {}", self.pipeline, shown(main_ref)));
         let mut options = pipeline.options.clone();
-        options.extend(Some(("cache-from".into(), of_branch(main_ref))).filter(|(_, main)| *main != scope));
+        options.extend(Some(("cache-from".into(), main)).filter(|(_, main)| *main != scope));
         options.extend([("cache-scope".into(), scope), ("cache-project".into(), self.pipeline.clone())]);
         options
     }
 
-    /// Those that `main` declares. `changed` is called only if it wants that.
+    /// Those that `main` declares. `changed` is called only if it wants that. The inner error is the commit's fault.
     pub fn parameters(
         &self,
         pipeline: &Pipeline,
         program: &Program,
         changed: impl FnOnce() -> Result<Vec<String>>,
-    ) -> Result<BTreeMap<String, String>> {
+    ) -> Result<Result<BTreeMap<String, String>>> {
         let type_of = |name: &str| program.parameters.iter().find(|it| it.name == name).map(|it| &it.ty);
         let is_secret = |ty: &Type| *ty == Type::Secret || *ty == Type::Option(Type::Secret.into());
         let plain = pipeline.parameters.iter().filter(|(name, _)| type_of(name).is_some_and(|ty| !is_secret(ty)));
@@ -110,14 +127,23 @@ impl Trigger {
         let mut parameters = BTreeMap::from_iter(plain.chain(secrets).map(|(name, text)| (name.clone(), text.clone())));
         if let Some(Type::Record(fields)) = type_of("event") {
             let is_declared = |name: &str| fields.iter().any(|(field, _)| field == name);
-            let changed = if is_declared("changed") { changed()? } else { Vec::new() };
+            let mut changed = json!(if is_declared("changed") { changed()? } else { Vec::new() });
+            if changed.to_string().len() > CHANGED_BYTES_MAX {
+                if !fields.iter().any(|(field, ty)| field == "changed" && matches!(ty, Type::Option(_))) {
+                    return Ok(Err(
+                        "`changed` has over 4 MB of paths. Declare it as `Option<List<String>>`, which is then none"
+                            .into(),
+                    ));
+                }
+                changed.take();
+            }
             let Self { kind, repository, ref_name, commit, base, number, .. } = self;
             let mut event = json!({ "kind": kind, "repository": repository, "ref": ref_name, "commit": commit,
                 "base": base, "number": number, "changed": changed });
             event.as_object_mut().into_iter().for_each(|event| event.retain(|name, _| is_declared(name)));
             parameters.insert("event".into(), event.to_string());
         }
-        Ok(parameters)
+        Ok(Ok(parameters))
     }
 
     /// The values of the pipeline's own secrets that are among those `parameters`, by their places. It blocks.
@@ -149,7 +175,10 @@ mod tests {
             ref_name: name.into(),
             commit: String::new(),
             base: None,
+            tried: Vec::new(),
             number,
+            target: None,
+            source: None,
             is_fork: false,
             is_protected: false,
         };

@@ -298,6 +298,7 @@ pub struct Run {
     #[serde(default)]
     pub labels: BTreeMap<String, String>,
     /// What has started a pipeline's run: `pipeline`, `kind`, `repository`, `ref`, `commit`, `base`, `number`, `is_fork` and `is_protected`.
+    /// A pull request's may also have `target` and `source`, and a push's `tried`, the commits after `base` that have had runs.
     #[schema(value_type = Option<Object>)]
     pub trigger: Option<Trigger>,
     /// The run whose program it was asked to run again. That may have expired.

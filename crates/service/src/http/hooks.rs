@@ -3,7 +3,7 @@
 use super::{REQUEST_BYTES_MAX, Shared, problem};
 use crate::Error;
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -11,6 +11,8 @@ use offshoot_pipelines::HookError;
 use std::time::Duration;
 use tokio::time::timeout;
 
+/// GitHub sends up to 25 MB.
+const HOOK_BYTES_MAX: usize = 25 << 20;
 const BODY_TIME_MAX: Duration = Duration::from_secs(10);
 /// Gitea gives a hook up after 5 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(4);
@@ -27,11 +29,13 @@ pub async fn hook(
         return Ok(problem(StatusCode::NOT_FOUND, "there is no pipeline of that name".into()));
     };
     let read = async {
-        let _permit = app.hooks.acquire().await;
-        to_bytes(body, REQUEST_BYTES_MAX).await.map(|body| pipeline.read_hook(&headers, &body))
+        let bytes_max =
+            body.size_hint().upper().map_or(HOOK_BYTES_MAX, |bytes| bytes.min(HOOK_BYTES_MAX as u64) as usize);
+        let _permits = app.hooks.acquire_many(1 + (bytes_max / REQUEST_BYTES_MAX) as u32).await;
+        to_bytes(body, bytes_max).await.map(|body| pipeline.read_hook(&headers, &body))
     };
     let Ok(Ok(hint)) = timeout(BODY_TIME_MAX, read).await else {
-        let why = format!("a hook may hold {} MiB, and take {BODY_TIME_MAX:?}", REQUEST_BYTES_MAX >> 20);
+        let why = format!("a hook may hold {} MiB, and take {BODY_TIME_MAX:?}", HOOK_BYTES_MAX >> 20);
         return Ok(problem(StatusCode::PAYLOAD_TOO_LARGE, why));
     };
     let answer = |code, run: Option<String>| Ok((code, Json(serde_json::json!({ "run": run }))).into_response());

@@ -82,6 +82,7 @@ pub fn forget(db: &dyn Db, replica: &str, row: &Row) -> Result {
     db.column::<Option<String>>(sql, values![row.run.id, row.run.finished_at])?.iter().try_for_each(|state_url| {
         labels::forget(db, row).and_then(|()| watches::forget(db, &row.run.id))?;
         tallies::forget(db, &row.run.id)?;
+        super::pipelines::note_expiry(db, &row.run)?;
         db.execute("INSERT INTO expired VALUES (?1, ?2, ?3, ?4)", values![row.run.id, term, replica, state_url])
     })
 }

@@ -364,7 +364,10 @@ impl Queue {
         })
         .await?;
         let (upload, supersedes) = (request.upload(), request.supersedes());
-        let (id, refusal) = self.choose_id(key.as_ref(), &digest, has_parameters, &owner.team).await?;
+        let (id, refusal) = match intake.as_ref().and_then(pipelines::Intake::run_id) {
+            Some(id) => (id, None),
+            None => self.choose_id(key.as_ref(), &digest, has_parameters, &owner.team).await?,
+        };
         let (mut new, queued_max) =
             (self.describe(id.clone(), &request, owner, key, digest.clone())?, self.options.queue);
         drop(request);
@@ -385,10 +388,11 @@ impl Queue {
             if has_parameters && parameters::may_withhold_digests(db)? {
                 new.digest = parameters::WITHHELD.into();
             }
+            intake.iter().try_for_each(|intake| intake.move_head(db))?;
             let (row, is_new) = rows::insert(db, new, queued_max)?;
             // Only now, since a request with the same key may just have been accepted.
             refusal.filter(|_| is_new).map_or(Ok(()), Err)?;
-            let row = intake.filter(|_| is_new).map_or(Ok(row.clone()), |intake| intake.carry_out(db, &queue, row))?;
+            let row = intake.map_or(Ok(row.clone()), |intake| intake.end_if_refused(db, &queue, row))?;
             let cancelled = if is_new && supersedes { groups::cancel_older(db, &replica, &row)? } else { Vec::new() };
             let claimed = claimer.map(|queue| queue.claim_or_ask_for_help(db)).transpose()?.unwrap_or_default();
             claimed.iter().try_for_each(|row| db.announce(&row.run.id))?;
@@ -805,6 +809,7 @@ impl Queue {
     /// It belongs in the transaction that ends the run.
     fn note_ending(&self, db: &dyn Db, row: &Row) -> Result {
         tallies::note_due(db, &self.replica, row)?;
+        pipelines::note_ending(db, &row.run)?;
         let is_wanted = self.webhook.as_ref().is_some_and(|it| it.wants(WebhookEvent::Ending));
         if is_wanted { webhook::note(db, &self.located(row.clone()).run) } else { Ok(()) }
     }

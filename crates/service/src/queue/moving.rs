@@ -55,6 +55,7 @@ pub async fn move_queue(queue: &Arc<Queue>, old: Database) -> Result {
     if moved.is_none() {
         let name = old.write(name_for_usage).await?;
         tallies::usage::copy(&old, &queue.database, name).await?;
+        copy_whole_tables(&old, &queue.database).await?;
     }
     let notices = old.read(|db| db.query("SELECT * FROM notices ORDER BY number", &[])).await?;
     queue.database.write(move |db| notices.iter().try_for_each(|notice| insert(db, "notices", notice))).await?;
@@ -72,6 +73,23 @@ pub async fn move_queue(queue: &Arc<Queue>, old: Database) -> Result {
     };
     old.write(finish).await?;
     old.purge().await;
+    Ok(())
+}
+
+/// What pipelines have built, and what forges and the webhook are still owed. A row that is there already stays.
+async fn copy_whole_tables(old: &Database, new: &Database) -> Result {
+    for (table, rows) in [
+        ("heads", "* FROM heads ORDER BY pipeline, name DESC"),
+        ("boards", "* FROM boards"),
+        ("watches", "id, audience, is_open, progress FROM watches WHERE is_open"),
+    ] {
+        let mut records = old.read(move |db| db.query(&format!("SELECT {rows}"), &[])).await?.into_iter().peekable();
+        while records.peek().is_some() {
+            let batch = Vec::from_iter(records.by_ref().take(BATCH_RUNS_MAX));
+            new.write(move |db| batch.iter().try_for_each(|it| insert_with(db, table, it, "ON CONFLICT DO NOTHING")))
+                .await?;
+        }
+    }
     Ok(())
 }
 
@@ -203,8 +221,15 @@ pub(super) fn insert_run(db: &dyn Db, Moving { row, mut records, tally }: Moving
 
 /// The new database gives its own numbers.
 pub(super) fn insert(db: &dyn Db, table: &str, record: &Record) -> Result {
+    insert_with(db, table, record, "")
+}
+
+fn insert_with(db: &dyn Db, table: &str, record: &Record, clause: &str) -> Result {
     let cells = record.columns.iter().map(String::as_str).zip(record.values.iter().cloned());
     let (columns, values): (Vec<_>, Vec<_>) = cells.filter(|(column, _)| *column != "number").unzip();
     let places = Vec::from_iter((1..=values.len()).map(|place| format!("?{place}")));
-    db.execute(&format!("INSERT INTO {table} ({}) VALUES ({})", columns.join(", "), places.join(", ")), &values)
+    db.execute(
+        &format!("INSERT INTO {table} ({}) VALUES ({}) {clause}", columns.join(", "), places.join(", ")),
+        &values,
+    )
 }

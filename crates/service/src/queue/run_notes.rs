@@ -118,10 +118,13 @@ impl Queue {
     /// Whether the run has begun, or has been given a place or a cancel. If not, nothing is lost by accepting it anew, as is
     /// needed if its first request was cut short.
     pub(super) async fn has_left_trace(&self, id: &str, state: String) -> Result<bool> {
-        for note in [RunNote::Place, RunNote::Cancel] {
-            if self.with_note(note, id, notes::read).await?.is_some() {
-                return Ok(true);
-            }
+        Ok(self.with_note(RunNote::Place, id, notes::read).await?.is_some()
+            || self.has_had_root_or_cancel(id, state).await?)
+    }
+
+    pub(super) async fn has_had_root_or_cancel(&self, id: &str, state: String) -> Result<bool> {
+        if self.with_note(RunNote::Cancel, id, notes::read).await?.is_some() {
+            return Ok(true);
         }
         let unavailable = |error| Error::Unavailable(format!("cannot look for the run's state: {error}"));
         blocking(move || Term::last(&state).map(|keeper| keeper.is_some()).map_err(unavailable)).await

@@ -70,7 +70,7 @@ impl Queue {
     pub(super) fn audiences_of(&self, trigger: Option<&Trigger>, team: &str) -> Vec<Audience> {
         let pipeline = trigger.and_then(|trigger| self.pipeline_of(trigger, team).ok());
         // A file that is being saved may lack it for a moment.
-        let has_forge = trigger.is_some() && pipeline.is_none_or(|it| it.forge.is_some() && it.token_file.is_some());
+        let has_forge = trigger.is_some() && pipeline.is_none_or(|it| it.forge_to_tell().is_some());
         self.audiences().into_iter().filter(|&audience| audience != Audience::Forge || has_forge).collect()
     }
 }
@@ -154,19 +154,16 @@ impl Watch {
         persist(|| self.queue.row_if_any(&self.id)).await.map(|row| row.run)
     }
 
-    /// Call it after telling what a later word replaces. If another replica has had the watch meanwhile, this one may have
-    /// undone its work, so the watch begins anew.
-    pub async fn redo_unless_own(&self) -> Option<()> {
-        if self.progress::<Value>().await.is_some() {
-            return Some(());
-        }
+    /// The job must be safe to repeat.
+    pub async fn write_if_own(
+        &self,
+        job: impl FnOnce(&dyn Db) -> Result + Clone + Send + Sync + 'static,
+    ) -> Option<()> {
         let write = || {
-            let sql = "UPDATE watches SET is_open = TRUE, replica = NULL WHERE id = ?1 AND audience = ?2";
-            let values = values![self.id, self.audience].clone();
-            self.queue.database.write(move |db| db.execute(sql, &values))
+            let (sql, values, job) = (format!("SELECT id FROM watches WHERE {IS_OWN}"), self.values(&[]), job.clone());
+            self.queue.database.write(move |db| db.query(&sql, &values)?.pop().map(|_| job(db)).transpose())
         };
-        persist(write).await;
-        None
+        persist(write).await
     }
 
     /// Call it when all that is known of `run` has been told. It returns once there may be more.

@@ -27,7 +27,7 @@ pub struct Forge {
     pub refusals: usize,
     /// By commit and name, oldest first.
     pub statuses: BTreeMap<(String, String), Vec<Value>>,
-    pulls: BTreeMap<String, Value>,
+    pub pulls: BTreeMap<String, Value>,
 }
 
 impl Forge {
@@ -46,6 +46,9 @@ impl Forge {
         let code = match (words[0], words[1].strip_prefix(start).and_then(|rest| rest.split_once('/'))) {
             _ if self.is_down => 503,
             _ if !is_allowed => 401,
+            ("GET", None) if words[1].starts_with(&format!("{start}{pulls}?state=open")) => {
+                return (200, self.pulls.values().filter(|pull| pull["state"] != "closed").cloned().collect());
+            }
             ("GET", Some((kind, number))) if kind == pulls && self.pulls.contains_key(number) => {
                 return (200, self.pulls[number].clone());
             }

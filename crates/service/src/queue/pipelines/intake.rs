@@ -1,180 +1,202 @@
-//! Looks at one ref, and starts a run if it has moved. Hooks, polls and schedules all come here.
+//! This service as the [`World`] in which a pipeline [starts](Starts) its runs.
 
+use super::receipts::Receipts;
 use super::submitting::with_mirror;
-use super::{Intake, Move, heads};
+use super::{heads, sending};
 use crate::model::{RunStatus, Submission};
-use crate::queue::{Key, Owner, Queue, Request};
-use crate::{Error, Result};
-use offshoot_pipelines::{Api, Head, Hint, Kind, Listing, Pipeline, PullRequest, Trigger};
+use crate::queue::database::Db;
+use crate::queue::rows::{self, Row};
+use crate::queue::{ID_BYTES, Owner, Queue, Request};
+use crate::{Error, Result, blocking, random_hex};
+use offshoot_pipelines::{
+    Api, Head, Heads, Hint, Listing, Mirror, Move, Pipeline, PullRequest, Started, Starts, Trigger, Trouble, World,
+};
 use std::sync::Arc;
 
-/// Why a ref is looked at.
-pub enum Cue {
-    Hook(Hint),
-    Poll,
-    /// With the Unix time that is due.
-    Schedule(i64),
+type Said<T = ()> = Result<T, String>;
+
+/// What goes with a pipeline's run in the transaction that accepts it.
+pub struct Intake {
+    pipeline: Arc<Pipeline>,
+    change: Move,
+    /// It ends as `invalid` for this reason, so that the forge can show it.
+    pub refusal: Option<String>,
 }
 
-/// A run's id, and whether it is new.
-type Started = Option<(String, bool)>;
+impl Intake {
+    pub fn run_id(&self) -> Option<String> {
+        self.change.to.run.clone()
+    }
+
+    /// Before the run is inserted.
+    pub fn move_head(&self, db: &dyn Db) -> Result {
+        let is_made = heads::make(db, &self.pipeline.name, &self.pipeline.key(), &self.change)?;
+        is_made.then_some(()).ok_or_else(|| Error::Conflict("another replica has seen to it".into()))
+    }
+
+    /// For the run that has just been inserted.
+    pub fn end_if_refused(self, db: &dyn Db, queue: &Queue, row: Row) -> Result<Row> {
+        let Some(why) = self.refusal else { return Ok(row) };
+        let ended = rows::refuse(db, &row.run.id, &why)?;
+        queue.note_ending(db, &ended).map(|()| ended)
+    }
+}
 
 impl Queue {
     pub async fn follow_hook(self: Arc<Self>, pipeline: Arc<Pipeline>, hint: Hint) -> Result<Started> {
-        let name = match &hint {
-            Hint::Push { ref_name, .. } => ref_name.clone(),
-            Hint::PullRequest(pull) => pipeline.forge.map(|forge| forge.pull_ref(pull.number)).unwrap_or_default(),
-        };
-        self.look_at(&pipeline, &name, Cue::Hook(hint)).await
-    }
-
-    pub(super) async fn look_at(self: &Arc<Self>, pipeline: &Arc<Pipeline>, name: &str, cue: Cue) -> Result<Started> {
-        let (kind, head_name) = match (&cue, pipeline.kind_of(name)) {
-            (Cue::Schedule(_), _) => (Kind::Schedule, format!("schedule {name}")),
-            (_, Some(kind)) => (kind, name.into()),
-            (_, None) => return Ok(None),
-        };
-        let _turn = self.pipelines()?.turn(pipeline).await;
-        loop {
-            let from = self.head(pipeline, &head_name).await?;
-            let listing = with_mirror(self, pipeline, move |it| it.list(kind == Kind::PullRequest)).await?;
-            let commit = match (listing.commits.get(name), &cue) {
-                (Some(commit), _) | (None, Cue::Hook(Hint::PullRequest(PullRequest { commit, .. }))) => commit.clone(),
-                (None, _) => return Ok(None),
-            };
-            let count = match (&from, &cue) {
-                (Some(head), &Cue::Schedule(due)) if head.count >= due => return Ok(None),
-                (_, &Cue::Schedule(due)) => due,
-                // One that was only noted is built if a hook asks.
-                (Some(head), _) if head.commit == commit && (head.run.is_some() || matches!(cue, Cue::Poll)) => {
-                    return Ok(head.run.clone().map(|id| (id, false)));
-                }
-                (head, _) => head.as_ref().map_or(0, |head| head.count + 1),
-            };
-            let mut head =
-                Move { pipeline: pipeline.key(), name: head_name.clone(), from, to: Head { count, commit, run: None } };
-            let mut started = None;
-            if let Some(trigger) = self.trigger(pipeline, (kind, name), &cue, &listing, &mut head).await? {
-                match self.start_run(pipeline, trigger, &listing, &head).await {
-                    Ok(Some((id, true))) => return Ok(Some((id, true))),
-                    Err(Error::Conflict(_)) if self.head(pipeline, &head_name).await? != head.from => continue,
-                    // A database that was restored has forgotten the run with this key.
-                    Err(Error::Conflict(why)) => log!("pipeline {}: `{name}` starts no run: {why}", pipeline.name),
-                    earlier => started = earlier?,
-                }
-                head.to.run = started.as_ref().map(|(id, _)| id.clone());
-            }
-            match self.database.write(move |db| head.make(db)).await {
-                Err(Error::Conflict(_)) => {}
-                noted => return noted.map(|()| started),
-            }
+        let served = Served { queue: self, pipeline };
+        let followed = served.starts().follow(&hint).await;
+        if followed.is_err() {
+            served.queue.pipelines()?.desk(&served.pipeline).failed_hooks.notify_one();
         }
+        followed.map_err(Error::Failed)
+    }
+}
+
+pub struct Served {
+    pub queue: Arc<Queue>,
+    pub pipeline: Arc<Pipeline>,
+}
+
+fn said<T>(result: Result<T>) -> Said<T> {
+    result.map_err(|error| error.to_string())
+}
+
+impl Served {
+    pub fn starts(&self) -> Starts<'_, Self> {
+        Starts { world: self, pipeline: &self.pipeline }
     }
 
-    pub(super) async fn head(&self, pipeline: &Pipeline, name: &str) -> Result<Option<Head>> {
-        let (key, name) = (pipeline.key(), name.to_owned());
-        self.database.read(move |db| heads::get(db, &key, &name)).await
+    async fn with_mirror<T: Send + 'static>(&self, work: impl FnOnce(&Mirror) -> Said<T> + Send + 'static) -> Said<T> {
+        said(with_mirror(&self.queue, &self.pipeline, work).await)
     }
 
-    /// Fetches what the run needs. `None` if there is to be none.
-    async fn trigger(
-        self: &Arc<Self>,
-        pipeline: &Arc<Pipeline>,
-        (kind, name): (Kind, &str),
-        cue: &Cue,
-        listing: &Listing,
-        head: &mut Move,
-    ) -> Result<Option<Trigger>> {
-        let commit = head.to.commit.clone();
-        let last = match head.from.as_ref().and_then(|head| head.run.as_ref()) {
-            Some(id) => self.row_if_any(id).await?.map(|row| row.run),
-            None => None,
-        };
-        let pull = match cue {
-            _ if kind != Kind::PullRequest => None,
-            // With any other commit, it may be another repository's that has the same secret.
-            Cue::Hook(Hint::PullRequest(pull)) if pull.commit == commit => Some(pull.clone()),
-            _ => Some(self.ask_about_pull_request(pipeline, name).await?),
-        };
-        if pull.as_ref().is_some_and(|pull| !pull.is_open) {
-            return Ok(None);
+    async fn with_receipts<T: Default + Send + 'static>(
+        &self,
+        work: impl FnOnce(Receipts) -> offshoot_s3::Result<T> + Send + 'static,
+    ) -> Said<T> {
+        let Some(receipts) = Receipts::of(&self.queue.options, &self.pipeline) else { return Ok(T::default()) };
+        said(blocking(move || work(receipts).map_err(Error::cannot("use the bucket's notes of its runs"))).await)
+    }
+
+    /// Fails while the forge wants no request.
+    async fn client(&self) -> Said<reqwest::Client> {
+        said(sending::check_pause(&self.queue, &self.pipeline).await)?;
+        said(self.queue.pipelines().and_then(|it| it.client(&self.pipeline)))
+    }
+
+    async fn heed<T>(&self, answer: Result<T, Trouble>) -> Said<T> {
+        if let Err(trouble) = &answer {
+            sending::heed(&self.queue, &self.pipeline, trouble).await;
         }
-        if let Some(last) = last.as_ref().filter(|last| kind == Kind::Schedule && last.status == RunStatus::Queued) {
-            head.to.run = Some(last.id.clone());
-            return Ok(None);
-        }
-        let before = match (last.filter(|last| !last.status.is_over() && pipeline.supersede), &head.from, cue) {
-            _ if kind != Kind::Push => None,
-            // What that run was to check is now this one's to check.
-            (Some(superseded), ..) => superseded.trigger.and_then(|trigger| trigger.base),
-            (_, Some(head), _) if head.commit != commit => Some(head.commit.clone()),
-            (.., Cue::Hook(Hint::Push { before, .. })) => before.clone().filter(|before| *before != commit),
-            _ => None,
-        };
-        let target = match &pull {
-            Some(pull) => Some(pull.target.clone()),
-            None => {
-                Some(pipeline.main_ref(listing.default.as_deref())).filter(|main| kind == Kind::Push && main != name)
-            }
-        };
-        let target = target.and_then(|name| Some((listing.commits.get(&name)?.clone(), name)));
-        let (source, tip) =
-            (if listing.commits.contains_key(name) { name.to_owned() } else { commit.clone() }, commit.clone());
-        let base = with_mirror(self, pipeline, move |mirror| {
-            mirror.fetch(&[(&source, &tip)])?;
-            if let Some(before) = before.filter(|before| mirror.has(before)) {
-                return Ok(Some(before));
-            }
-            let Some((other, name)) = target else { return Ok(None) };
-            mirror.fetch(&[(&name, &other)]).map(|()| mirror.merge_base(&tip, &other))
-        });
-        Ok(Some(Trigger {
-            pipeline: pipeline.name.clone(),
-            kind,
-            repository: pipeline.repository.clone(),
-            ref_name: name.into(),
-            commit,
-            base: base.await?,
-            number: pull.as_ref().map(|pull| pull.number),
-            is_fork: pull.is_some_and(|pull| pull.is_fork),
-            is_protected: pipeline.protects(kind, name, listing.default.as_deref()),
-        }))
+        answer.map_err(|trouble| trouble.why)
+    }
+}
+
+impl World for Served {
+    async fn heads(&self, names: Option<Vec<String>>) -> Said<(Heads, i64)> {
+        let (key, is_search, database) = (self.pipeline.key(), names.is_none(), &self.queue.database);
+        let read = move |db: &dyn Db| Ok((heads::read(db, &key, names)?, db.now()? as i64));
+        said(if is_search { database.search(read).await } else { database.read(read).await })
     }
 
-    async fn ask_about_pull_request(&self, pipeline: &Pipeline, name: &str) -> Result<PullRequest> {
-        let (http, number) =
-            (self.pipelines()?.client(pipeline)?, pipeline.forge.and_then(|forge| forge.pull_number(name)));
-        let ask = async { Api::new(&http, pipeline)?.pull_request(number.unwrap_or_default()).await };
-        ask.await.map_err(Error::Failed)
+    async fn has_history(&self) -> Said<bool> {
+        let pipeline = self.pipeline.clone();
+        said(self.queue.database.search(move |db| heads::has_any(db, &pipeline.name, &pipeline.key())).await)
     }
 
-    async fn start_run(
-        self: &Arc<Self>,
-        pipeline: &Arc<Pipeline>,
-        trigger: Trigger,
-        listing: &Listing,
-        head: &Move,
-    ) -> Result<Started> {
-        let owner = Owner {
-            token_hash: String::new(),
-            name: format!("pipeline {}", pipeline.name),
-            team: pipeline.team().into(),
-        };
-        // It outlasts a restore of the database. No request can give a key with a line end.
-        let key = Key::of_team(
-            &owner.team,
-            &format!("{}\n{}\n{} {}", head.pipeline, head.name, head.to.count, head.to.commit),
-        );
+    async fn is_queued(&self, run: &str) -> Said<bool> {
+        Ok(said(self.queue.row_if_any(run).await)?.is_some_and(|row| row.run.status == RunStatus::Queued))
+    }
+
+    async fn note(&self, moves: Vec<Move>) -> Said<bool> {
+        let (name, key) = (self.pipeline.name.clone(), self.pipeline.key());
+        let note =
+            move |db: &dyn Db| moves.iter().try_fold(true, |all, it| Ok(heads::make(db, &name, &key, it)? && all));
+        let noted = self.queue.database.write(note).await;
+        said(self.queue.pipelines())?.owed.notify_one();
+        said(noted)
+    }
+
+    async fn start(&self, trigger: Trigger, listing: &Listing, change: Move) -> Said<bool> {
+        let Self { queue, pipeline } = self;
+        let (name, team) = (format!("pipeline {}", pipeline.name), pipeline.team().into());
+        let owner = Owner { token_hash: String::new(), name, team };
         let accept = |submission, refusal| {
-            let intake = Intake { head: head.clone(), refusal };
-            self.accept_with(Request::Submit(submission), owner.clone(), Some(key.clone()), Some(intake))
+            let intake = Intake { pipeline: pipeline.clone(), change: change.clone(), refusal };
+            queue.accept_with(Request::Submit(submission), owner.clone(), None, Some(intake))
         };
-        let supersede = pipeline.supersede && trigger.kind != Kind::Schedule;
-        let outline = Submission { supersede, ..self.outline(pipeline, trigger, listing) };
-        let accepted = match async { accept(self.filled(pipeline, outline.clone()).await?, None).await }.await {
+        let supersede = pipeline.supersede && trigger.kind != offshoot_pipelines::Kind::Schedule;
+        let outline = Submission { supersede, ..queue.outline(pipeline, trigger, listing) };
+        let accepted = match async { accept(queue.filled(pipeline, outline.clone()).await?, None).await }.await {
             Err(Error::Invalid(why)) => accept(outline, Some(why)).await,
             accepted => accepted,
         };
-        accepted.map(|(run, is_new)| Some((run.id, is_new)))
+        if let Err(Error::Conflict(_)) = accepted {
+            let (heads, _) = self.heads(Some(change.conditions().map(|(name, _)| name.clone()).collect())).await?;
+            if change.conditions().any(|(name, head)| heads.get(name) != head.as_ref()) {
+                return Ok(false);
+            }
+        }
+        said(accepted).map(|_| true)
+    }
+
+    async fn list(&self, with_pulls: bool) -> Said<Listing> {
+        self.with_mirror(move |mirror| mirror.list(with_pulls)).await
+    }
+
+    async fn open_pulls(&self) -> Said<Vec<PullRequest>> {
+        let (http, desk) = (self.client().await?, said(self.queue.pipelines())?.desk(&self.pipeline));
+        let pulls = Api::new(&http, &self.pipeline)?.open_pull_requests(&mut *desk.pages.lock().await).await;
+        self.heed(pulls).await
+    }
+
+    async fn pull(&self, number: u64) -> Said<Option<PullRequest>> {
+        let http = self.client().await?;
+        self.heed(Api::new(&http, &self.pipeline)?.pull_request(number).await).await
+    }
+
+    async fn turn(&self) -> impl Sized {
+        Some(self.queue.pipelines.as_ref()?.turn(&self.pipeline).await)
+    }
+
+    async fn fetch(&self, source: &str, id: &str) -> Said<bool> {
+        let (source, id) = (source.to_owned(), id.to_owned());
+        self.with_mirror(move |mirror| mirror.fetch(&[(&source, &id)]).and_then(|()| mirror.is_commit(&id))).await
+    }
+
+    async fn merge_base(&self, one: &str, other: &str) -> Said<Option<String>> {
+        let (one, other) = (one.to_owned(), other.to_owned());
+        self.with_mirror(move |mirror| Ok(mirror.merge_base(&one, &other))).await
+    }
+
+    fn run_id(&self, seed: &str) -> Said<String> {
+        let derived = || blake3::hash(seed.as_bytes()).to_hex()[..2 * ID_BYTES].into();
+        if self.queue.is_shared() { Ok(derived()) } else { said(random_hex(ID_BYTES)) }
+    }
+
+    async fn receipts(&self, name: &str) -> Said<Vec<Head>> {
+        let name = name.to_owned();
+        self.with_receipts(move |receipts| receipts.read(&name)).await
+    }
+
+    async fn add_receipt(&self, name: &str, head: &Head) -> Said {
+        let (name, head) = (name.to_owned(), head.clone());
+        self.with_receipts(move |receipts| receipts.add(&name, &head)).await
+    }
+
+    async fn remove_receipt(&self, name: &str, head: &Head) -> Said {
+        let (name, head) = (name.to_owned(), head.clone());
+        self.with_receipts(move |receipts| receipts.remove(&name, &head)).await
+    }
+
+    async fn behind_receipts(&self, heads: &Heads) -> Said<Vec<String>> {
+        let heads = heads.clone();
+        self.with_receipts(move |receipts| receipts.ahead_of(heads)).await
+    }
+
+    async fn has_begun(&self, run: &str) -> Said<bool> {
+        let state = format!("{}/{run}", self.queue.options.shared_state().unwrap_or_default());
+        said(self.queue.has_had_root_or_cancel(run, state).await)
     }
 }

@@ -1,24 +1,28 @@
 //! Gives [pipelines](offshoot_pipelines) this service's queue. Their runs are accepted as any other, and then only watched.
 
+mod boards;
 mod heads;
 mod intake;
 mod polling;
+mod receipts;
 mod rights;
+mod sending;
 mod statuses;
 mod submitting;
 
-pub use heads::{Move, forget_heads};
+pub use boards::note_expiry;
+pub use heads::{forget_heads, note_ending};
+pub use intake::Intake;
 pub use statuses::tell_forge;
 
 use super::Queue;
-use super::database::Db;
-use super::rows::{self, Row};
 use crate::{Error, Result, ServeOptions, blocking, client, isolation};
-use offshoot_pipelines::{Pipeline, Trigger};
+use offshoot_pipelines::{Page, Pipeline, Trigger};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use tokio::sync::Notify;
 
 const FORK_NEEDS_ISOLATION: &str = "a fork's pull request runs only at a service with --isolate";
 
@@ -27,8 +31,19 @@ pub struct Pipelines {
     loaded: Mutex<Loaded>,
     /// So that an older edition never replaces a newer one.
     reloading: tokio::sync::Mutex<()>,
-    /// By a pipeline's key. Whoever fetches into its mirror holds it.
-    turns: Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>,
+    /// By a pipeline's key.
+    desks: Mutex<HashMap<String, Arc<Desk>>>,
+    /// Raised when a board may have come to owe a status.
+    owed: Notify,
+}
+
+/// What this replica has at hand for one pipeline. No decision rests on it.
+#[derive(Default)]
+struct Desk {
+    /// Whoever fetches into its mirror holds it.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    pages: tokio::sync::Mutex<Vec<Page>>,
+    failed_hooks: Notify,
 }
 
 #[derive(Default)]
@@ -47,30 +62,17 @@ struct Edition {
     pipelines: Vec<Arc<Pipeline>>,
 }
 
-/// What goes with a pipeline's run in the transaction that accepts it.
-pub struct Intake {
-    pub head: Move,
-    /// It ends as `invalid` for this reason, so that the forge can show it.
-    pub refusal: Option<String>,
-}
-
-impl Intake {
-    /// For the run that has just been inserted.
-    pub fn carry_out(mut self, db: &dyn Db, queue: &Queue, row: Row) -> Result<Row> {
-        self.head.to.run = Some(row.run.id.clone());
-        self.head.make(db)?;
-        let Some(why) = self.refusal else { return Ok(row) };
-        let ended = rows::refuse(db, &row.run.id, &why)?;
-        queue.note_ending(db, &ended).map(|()| ended)
-    }
-}
-
 impl Pipelines {
     pub fn of(options: &ServeOptions) -> Result<Option<Self>> {
         let Some(file) = &options.pipelines else { return Ok(None) };
         let file = std::path::absolute(file).map_err(Error::cannot("find the --pipelines"))?;
-        let pipelines =
-            Self { file, loaded: Default::default(), reloading: Default::default(), turns: Default::default() };
+        let pipelines = Self {
+            file,
+            loaded: Default::default(),
+            reloading: Default::default(),
+            desks: Default::default(),
+            owed: Notify::new(),
+        };
         pipelines.read(options).map_err(Error::Invalid)?.into_iter().for_each(|edition| pipelines.adopt(edition));
         Ok(Some(pipelines))
     }
@@ -108,9 +110,12 @@ impl Pipelines {
         Ok(loaded.clients[&origin].clone())
     }
 
+    fn desk(&self, pipeline: &Pipeline) -> Arc<Desk> {
+        self.desks.lock().entry(pipeline.key()).or_default().clone()
+    }
+
     async fn turn(&self, pipeline: &Pipeline) -> tokio::sync::OwnedMutexGuard<()> {
-        let turn = self.turns.lock().entry(pipeline.key()).or_default().clone();
-        turn.lock_owned().await
+        self.desk(pipeline).turn.clone().lock_owned().await
     }
 }
 

@@ -1,66 +1,48 @@
-//! Brings a forge's statuses in line with a run. What has been sent is kept only in memory, so a new watcher sends all.
+//! Keeps what a run says on its [board](super::boards).
 
+use super::boards::BoardKey;
+use crate::Result;
 use crate::model::{Run, RunStatus};
-use crate::queue::Queue;
-use crate::queue::database::{from_json, values};
-use crate::queue::watches::{Audience, Events, Watch};
-use crate::{Error, Result};
+use crate::queue::database::Db;
+use crate::queue::watches::{Events, Watch};
+use crate::queue::{Queue, persist};
 use offshoot_core::Status as Ending;
-use offshoot_pipelines::{Api, Jobs, State, Status, Trigger};
-use std::collections::{BTreeSet, HashMap};
-use std::time::Duration;
-use tokio::time::sleep;
-
-const TURN_PERIOD: Duration = Duration::from_millis(500);
-/// A forge that comes back may yet carry out a request that was given up. So after this long, all is sent once more.
-const DOUBT_TIME: Duration = Duration::from_secs(2);
+use offshoot_pipelines::{Board, Claim, Jobs, State, Status};
 
 pub async fn tell_forge(watch: &mut Watch) -> Option<()> {
     let (queue, first) = (watch.queue.clone(), watch.run().await?);
-    let (trigger, mut saved) = (first.trigger?, watch.progress::<BTreeSet<String>>().await?);
-    let mut jobs = Jobs::default();
-    saved.iter().for_each(|name| jobs.begin(name));
-    let (mut events, mut sent, mut is_in_doubt) = (Events::from(0), HashMap::new(), false);
+    let (number, trigger) = (persist(|| queue.row_if_any(&first.id)).await?.number, first.trigger?);
+    let (key, mut jobs, mut events, mut reported) = (BoardKey::of(&trigger), Jobs::default(), Events::from(0), None);
+    // Release 0.5.0 saved the names of the jobs here.
+    watch.progress::<Vec<String>>().await?.iter().for_each(|name| jobs.begin(name));
     loop {
         let run = watch.run().await?;
-        if follows_another(&queue, &run, &trigger).await.unwrap_or(true) {
-            sent.clear();
-            sleep(TURN_PERIOD).await;
-            continue;
-        }
         // The run's own status needn't wait for a store that is away.
-        let read = catch_up(&mut jobs, &mut events, &queue, &run).await;
-        if jobs.names().any(|name| !saved.contains(name)) {
-            saved.extend(jobs.names().cloned());
-            watch.save(&saved).await?;
+        let (read, own) = (catch_up(&mut jobs, &mut events, &queue, &run).await, status_of(&run));
+        let claim = Claim {
+            run: run.id.clone(),
+            number,
+            trigger: trigger.clone(),
+            has_started: run.started_at.is_some(),
+            ended_at: run.finished_at,
+            jobs: jobs.statuses(own.state).map(|(name, status)| (name.clone(), status)).collect(),
+            own,
+        };
+        let report = (claim, read.is_ok());
+        if reported.as_ref() != Some(&report) {
+            let (key, (claim, is_whole)) = (key.clone(), reported.insert(report).clone());
+            let report = move |board: &mut Board| {
+                let jobs = if is_whole { claim.jobs.clone() } else { board.jobs_of(&claim.run) };
+                board.report(Claim { jobs, ..claim });
+            };
+            watch.write_if_own(move |db: &dyn Db| key.change(db, report)).await?;
+            queue.pipelines.as_ref()?.owed.notify_one();
         }
-        let mut due = statuses(&run, &trigger, read.is_ok().then_some(&jobs));
-        due.retain(|(context, status)| sent.get(context) != Some(status));
-        let has_news = !due.is_empty();
-        let posted = post(&queue, &run, &trigger, due, &mut sent).await;
-        if has_news {
-            watch.redo_unless_own().await?;
-        }
-        is_in_doubt |= posted.is_err();
-        if let Err(error) = posted.and(read) {
-            watch.back_off(error).await;
-        } else if std::mem::take(&mut is_in_doubt) {
-            sent.clear();
-            sleep(DOUBT_TIME).await;
-        } else {
-            watch.rest(&run, None).await?;
+        match read {
+            Ok(()) => watch.rest(&run, None).await?,
+            Err(error) => watch.back_off(error).await,
         }
     }
-}
-
-/// An earlier run of its group at the same commit has the same statuses, and must have had its last word.
-async fn follows_another(queue: &Queue, run: &Run, trigger: &Trigger) -> Result<bool> {
-    let sql =
-        "SELECT runs.triggered_by FROM watches CROSS JOIN runs WHERE is_open AND audience = ?1 AND runs.id = watches.id
-        AND group_name || '' = ?2 AND number < (SELECT number FROM runs AS own WHERE own.id = ?3)";
-    let values = values![Audience::Forge, run.group, run.id].clone();
-    let earlier = queue.database.read(move |db| db.column::<String>(sql, &values)).await?;
-    Ok(earlier.iter().any(|json| from_json(json).is_ok_and(|it: Trigger| it.commit == trigger.commit)))
 }
 
 async fn catch_up(jobs: &mut Jobs, events: &mut Events, queue: &Queue, run: &Run) -> Result {
@@ -75,8 +57,7 @@ async fn catch_up(jobs: &mut Jobs, events: &mut Events, queue: &Queue, run: &Run
     Ok(())
 }
 
-/// By their names, in the order in which to send them: the run is pending before any job, and ends after all.
-fn statuses(run: &Run, trigger: &Trigger, jobs: Option<&Jobs>) -> Vec<(String, Status)> {
+fn status_of(run: &Run) -> Status {
     let state = match run.status {
         RunStatus::Queued => State::Queued,
         RunStatus::Running | RunStatus::Waiting | RunStatus::Interrupted => State::Running,
@@ -89,29 +70,5 @@ fn statuses(run: &Run, trigger: &Trigger, jobs: Option<&Jobs>) -> Vec<(String, S
         Some(reason) if run.status.is_over() && state != State::Succeeded => format!("{}: {reason}", run.status.name()),
         _ => run.status.name(),
     };
-    let of_jobs = jobs.into_iter().flat_map(|jobs| jobs.statuses(state));
-    let mut all = Vec::from_iter(of_jobs.map(|(name, status)| (format!("{} / {name}", trigger.context()), status)));
-    all.insert(if run.status.is_over() { all.len() } else { 0 }, (trigger.context(), Status { state, description }));
-    all
-}
-
-async fn post(
-    queue: &Queue,
-    run: &Run,
-    trigger: &Trigger,
-    due: Vec<(String, Status)>,
-    sent: &mut HashMap<String, Status>,
-) -> Result {
-    let pipeline = queue.pipeline_of(trigger, &run.team)?;
-    let http = queue.pipelines()?.client(&pipeline)?;
-    let api = Api::new(&http, &pipeline).map_err(Error::Failed)?;
-    let link = format!("{}/#run={}", queue.options.own_public_url().trim_end_matches('/'), run.id);
-    for (context, status) in due {
-        sent.remove(&context);
-        if let Err(why) = api.post(&trigger.commit, &context, &status, &link).await.map_err(Error::Failed)? {
-            log!("run {}: {why}", run.id);
-        }
-        sent.insert(context, status);
-    }
-    Ok(())
+    Status { state, description: description.lines().next().unwrap_or_default().into() }
 }

@@ -51,7 +51,7 @@ impl Queue {
         let trigger = submission.trigger.clone().expect("an outline has one");
         self.bar_to(Some(&trigger)).map_or(Ok(()), |why| Err(Error::Invalid(why)))?;
         let (queue, own) = (self.clone(), pipeline.clone());
-        let read = with_mirror(self, pipeline, move |mirror| {
+        let read = move |mirror: &Mirror| {
             let (files, program) = compile(mirror, &trigger.commit, &own.program, &queue)?;
             let (bytes, bytes_max) = (mirror.size(&trigger.commit)?, queue.options.upload_max);
             let program = match program {
@@ -59,11 +59,14 @@ impl Queue {
                 Ok(_) if bytes > bytes_max => return Ok(Err(Error::upload_over(bytes, bytes_max))),
                 Ok(program) => program,
             };
-            let parameters =
-                trigger.parameters(&own, &program, || mirror.changed(trigger.base.as_deref(), &trigger.commit))?;
-            let secrets = trigger.secrets(&own, &parameters)?;
-            Ok(Ok((files, parameters, secrets, mirror.archive(&trigger.commit)?)))
-        });
+            let parameters = match trigger.parameters(&own, &program, || mirror.changed(&trigger))? {
+                Ok(parameters) => parameters,
+                Err(why) => return Ok(Err(Error::Invalid(why))),
+            };
+            let archive = mirror.archive(&trigger.commit)?;
+            Ok(trigger.secrets(&own, &parameters).map(|it| (files, parameters, it, archive)).map_err(Error::Failed))
+        };
+        let read = with_mirror(self, pipeline, move |mirror| read(mirror).or_else(|error| mirror.mend(error)));
         let archive;
         (submission.files, submission.parameters, submission.secrets, archive) = read.await??;
         self.upload(pipeline.team(), archive, &mut submission).await.map(|()| submission)

@@ -1,0 +1,76 @@
+//! What a pipeline's runs have done for each ref. It outlasts those runs.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A pipeline has the head of this name once it has noted the refs that were there before it.
+pub const BEGUN: &str = "";
+/// After this many commits with no success, the next has no base.
+const TRIED_MAX: usize = 64;
+
+/// By ref. A branch's scheduled runs have one of their own, and so has the schedule itself.
+pub type Heads = BTreeMap<String, Head>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Head {
+    /// It rises with each run. That of the schedule itself is the last Unix time that all branches have had.
+    pub count: i64,
+    pub commit: String,
+    /// None if that commit was only noted.
+    pub run: Option<String>,
+    /// A pull request's.
+    pub target: Option<String>,
+    pub is_closed: bool,
+    /// The Unix time that a scheduled run was for.
+    pub due: Option<i64>,
+    /// A branch's last commit whose run succeeded, and those that have got a run since.
+    pub passed: Option<String>,
+    pub tried: Vec<String>,
+}
+
+impl Head {
+    /// Call it in the transaction that ends a push's run.
+    pub fn note_success(&mut self, commit: &str) {
+        if let Some(at) = self.tried.iter().position(|it| it == commit) {
+            self.passed = self.tried.drain(..=at).next_back();
+        }
+    }
+
+    pub(crate) fn note_try(&mut self) {
+        self.tried.push(self.commit.clone());
+        if self.tried.len() > TRIED_MAX {
+            self.tried.remove(0);
+            self.passed = None;
+        }
+    }
+}
+
+/// It counts only if the head is still as it was *before the forge was asked*. So no replica with an old view can
+/// start a run after one with a newer view has.
+#[derive(Clone, Debug)]
+pub struct Move {
+    pub name: String,
+    pub from: Option<Head>,
+    pub to: Head,
+    /// Another head that must be as it was.
+    pub rests_on: Option<(String, Option<Head>)>,
+}
+
+impl Move {
+    pub(crate) fn of(heads: &Heads, name: &str, change: impl FnOnce(&mut Head)) -> Self {
+        let from = heads.get(name).cloned();
+        let mut to = from.clone().unwrap_or_default();
+        change(&mut to);
+        Self { name: name.into(), from, to, rests_on: None }
+    }
+
+    pub(crate) fn resting_on(self, heads: &Heads, name: &str) -> Self {
+        Self { rests_on: Some((name.into(), heads.get(name).cloned())), ..self }
+    }
+
+    /// Each head, as it must be.
+    pub fn conditions(&self) -> impl Iterator<Item = (&String, &Option<Head>)> {
+        [(&self.name, &self.from)].into_iter().chain(self.rests_on.iter().map(|(name, head)| (name, head)))
+    }
+}
