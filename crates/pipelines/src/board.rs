@@ -244,3 +244,54 @@ impl Board {
         &mut self.shown[at]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    /// Gives what is then sent.
+    fn report(board: &mut Board, forge: Forge, (kind, number): (Kind, i64), state: State) -> Vec<State> {
+        let trigger = json!({ "pipeline": "web", "kind": kind, "repository": "", "ref": "refs/heads/main", "commit": "",
+            "is_fork": false, "is_protected": false });
+        board.report(Claim {
+            run: number.to_string(),
+            number,
+            trigger: serde_json::from_value(trigger).unwrap(),
+            has_started: true,
+            ended_at: (!state.is_open()).then_some(0.0),
+            own: Status { state, description: number.to_string() },
+            jobs: BTreeMap::new(),
+        });
+        let send = || board.begin(forge, 1.0).inspect(|post| _ = board.finish(post.clone(), &Answer::Taken, 1.0));
+        std::iter::from_fn(send).map(|post| post.status.state).collect()
+    }
+
+    #[test]
+    fn github_gets_only_the_changes_of_a_schedules_ending_and_is_never_left_green_for_good() {
+        let mut board = Board::default();
+        let mut run = |number, ending| {
+            [State::Running, ending]
+                .map(|state| report(&mut board, Forge::GitHub, (Kind::Schedule, number), state))
+                .concat()
+        };
+        assert_eq!(Vec::from_iter((0..2000).flat_map(|number| run(number, State::Succeeded))), [State::Succeeded]);
+        assert_eq!(run(2000, State::Failed), [State::Failed]);
+        let sent =
+            Vec::from_iter((2001..4000).flat_map(|it| run(it, [State::Failed, State::Succeeded][it as usize % 2])));
+        assert!(sent.len() < 998 && sent.last() == Some(&State::Stopped));
+        assert_eq!(board.claims.len(), 1);
+    }
+
+    #[test]
+    fn a_board_goes_with_its_runs_unless_a_pull_request_is_open_at_its_commit() {
+        let (mut board, open) = (Board::default(), Head::default());
+        report(&mut board, Forge::Gitea, (Kind::PullRequest, 1), State::Failed);
+        assert!(!board.is_spent());
+        board.note_expiry("1");
+        for (head, is_spent) in [(open.clone(), false), (Head { is_closed: true, ..open }, true)] {
+            board.review(|_| Ok::<_, ()>(Some(head.clone()))).unwrap();
+            assert_eq!(board.is_spent(), is_spent);
+        }
+    }
+}

@@ -32,8 +32,10 @@ impl Scene {
         run.jobs.extend(fails.then_some(("diagnose", State::Failed)));
         if !fails && trigger.kind == Kind::Push {
             self.database.heads.get_mut(&trigger.ref_name).unwrap().note_success(&trigger.commit);
-            let is_mains = |it| self.forge.history[MAIN].iter().any(|(commit, _)| self.forge.tree(commit).contains(it));
-            let is_excused = |it| trigger.ref_name != MAIN && is_mains(it);
+            // Another branch needn't check what it has from main.
+            let is_in = |commit: &str, writer: &str| self.forge.merge_base(commit, writer) == writer;
+            let is_mains = |writer: usize| self.forge.history[MAIN].iter().any(|it| is_in(&it.0, &writer.to_string()));
+            let is_excused = |file: &(usize, bool)| trigger.ref_name != MAIN && is_mains(file.0);
             assert!(tree.iter().all(|it| !it.1 || is_excused(it)), "a broken file was passed over: {trigger:?}");
         }
     }

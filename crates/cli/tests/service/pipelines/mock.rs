@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 pub const TOKEN: &str = "the-token-of-the-forge";
 pub const HOOK_SECRET: &str = "the-secret-of-the-hook";
@@ -25,12 +26,35 @@ pub struct Forge {
     flavour: Flavour,
     pub is_down: bool,
     pub refusals: usize,
+    /// It asks for a pause after this many more statuses.
+    pub allowance: Option<usize>,
+    paused_until: Option<Instant>,
+    pub requests_in_pause: usize,
+    /// It then sends each request on to another path.
+    pub is_renamed: bool,
     /// By commit and name, oldest first.
     pub statuses: BTreeMap<(String, String), Vec<Value>>,
     pub pulls: BTreeMap<String, Value>,
 }
 
 impl Forge {
+    /// With more lines for the answer's head.
+    fn answer_at_door(&mut self, head: &[String], body: Value) -> (u16, String, Value) {
+        let (path, is_post) = (head[0].split(' ').nth(1).unwrap(), head[0].starts_with("POST"));
+        if self.paused_until.is_some_and(|end| Instant::now() < end) {
+            self.requests_in_pause += 1;
+            return (403, String::new(), json!({}));
+        } else if self.is_renamed && !path.starts_with("/renamed") {
+            return (301, format!("location: /renamed{path}\r\n"), json!({}));
+        } else if is_post && self.allowance.take_if(|left| *left == 0).is_some() {
+            self.paused_until = Some(Instant::now() + Duration::from_secs(2));
+            return (403, "retry-after: 2\r\n".into(), json!({}));
+        }
+        self.allowance = self.allowance.map(|left| left - usize::from(is_post));
+        let (code, json) = self.answer(&Vec::from_iter(head.iter().map(|line| line.replace(" /renamed", " "))), body);
+        (code, String::new(), json)
+    }
+
     fn answer(&mut self, head: &[String], body: Value) -> (u16, Value) {
         let has = |line: String| head.contains(&line);
         let (start, is_allowed, pulls) = match self.flavour {
@@ -87,8 +111,8 @@ fn converse(stream: TcpStream, forge: &Mutex<Forge>) -> Option<()> {
     let head = Vec::from_iter(stream.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let body = length.map_or(Some(Value::Null), |length| serde_json::from_reader(stream.by_ref().take(length)).ok())?;
-    let (code, json) = head.first().map(|_| forge.lock().unwrap().answer(&head, body))?;
-    write!(stream.get_mut(), "HTTP/1.1 {code} Whatever\r\nconnection: close\r\n\r\n{json}").ok()
+    let (code, more, json) = head.first().map(|_| forge.lock().unwrap().answer_at_door(&head, body))?;
+    write!(stream.get_mut(), "HTTP/1.1 {code} Whatever\r\n{more}connection: close\r\n\r\n{json}").ok()
 }
 
 /// Its service has the repository in `repo`, and the pipeline `web` in `pipelines.toml`.

@@ -3,6 +3,8 @@
 #[cfg(target_os = "linux")]
 mod gitea;
 mod mock;
+mod starts;
+mod statuses;
 
 use crate::replicas::with_shared;
 use crate::shared_state::lose;
