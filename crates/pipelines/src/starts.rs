@@ -39,6 +39,8 @@ pub trait World {
     async fn behind_receipts(&self, heads: &Heads) -> Result<Vec<String>>;
     /// Whether a run has had a root or a cancel, whatever the database says.
     async fn has_begun(&self, run: &str) -> Result<bool>;
+    /// Likewise, whether it has had a place in its group.
+    async fn was_accepted(&self, run: &str) -> Result<bool>;
 }
 
 /// A run's id, and whether it is new.
@@ -74,9 +76,16 @@ impl<'a, W: World> Starts<'a, W> {
 
     /// Call it whenever the database may have been restored.
     pub async fn recall_all(&self) -> Result {
-        let (heads, _) = self.world.heads(None).await?;
-        for name in self.world.behind_receipts(&heads).await? {
-            self.recall(&name, heads.get(&name)).await?;
+        for name in self.world.behind_receipts(&self.world.heads(None).await?.0).await? {
+            let heads = async || self.world.heads(Some(vec![name.clone()])).await.map(|(heads, _)| heads);
+            self.recall(&name, heads().await?.get(&name)).await?;
+            let change = Move::of(&heads().await?, &name, |head| head.commit.clear());
+            for later in self.world.receipts(&name).await?.iter().filter(|it| it.count > change.to.count) {
+                // It has superseded the head's run, so even a ref that is back at that commit needs another.
+                if self.world.was_accepted(later.run.as_deref().unwrap_or_default()).await? {
+                    self.world.note(vec![change.clone()]).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -174,8 +183,11 @@ impl<'a, W: World> Starts<'a, W> {
             Step::Start(kind, change) => (kind, change),
             Step::Note(change) => return note(change).await,
         };
-        if self.recall(&change.name, change.from.as_ref()).await? {
-            return Ok(None);
+        let Some(receipts) = self.recall(&change.name, change.from.as_ref()).await? else { return Ok(None) };
+        // It passes every receipt, unless it is another try at the last.
+        if let Some(top) = receipts.first() {
+            let is_same = (&top.commit, &top.target, top.due) == (&change.to.commit, &change.to.target, change.to.due);
+            change.to.count = change.to.count.max(top.count + i64::from(!is_same));
         }
         if let Some(last) = change.from.clone().filter(|_| kind == Kind::Schedule)
             && self.world.is_queued(last.run.as_deref().unwrap_or_default()).await?
@@ -209,9 +221,9 @@ impl<'a, W: World> Starts<'a, W> {
         Ok(self.world.start(trigger, &view.listing, change.clone()).await?.then_some(change))
     }
 
-    /// Brings a head up to its last run that has begun, which a restored database may have forgotten. Says whether it
-    /// was behind. A run that has never begun is lost with no harm, since it is started again.
-    async fn recall(&self, name: &str, head: Option<&Head>) -> Result<bool> {
+    /// Brings a head up to its last run that has begun, which a restored database may have forgotten. One that never began
+    /// is started again. Gives the receipts, the latest first, or `None` if the head was behind.
+    async fn recall(&self, name: &str, head: Option<&Head>) -> Result<Option<Vec<Head>>> {
         let mut receipts = self.world.receipts(name).await?;
         receipts.sort_by_key(|receipt| Reverse(receipt.count));
         for last in &receipts {
@@ -221,14 +233,13 @@ impl<'a, W: World> Starts<'a, W> {
             for older in receipts.iter().filter(|it| it.count < last.count) {
                 self.world.remove_receipt(name, older).await?;
             }
-            let is_behind = last.count > head.map_or(0, |head| head.count);
-            if is_behind {
-                let change = Move { name: name.into(), from: head.cloned(), to: last.clone(), rests_on: None };
-                self.world.note(vec![change]).await?;
+            if last.count <= head.map_or(0, |head| head.count) {
+                break;
             }
-            return Ok(is_behind);
+            let change = Move { name: name.into(), from: head.cloned(), to: last.clone(), rests_on: None };
+            return self.world.note(vec![change]).await.map(|_| None);
         }
-        Ok(false)
+        Ok(Some(receipts))
     }
 
     /// The commit to compare with, and those since that have had runs.

@@ -34,7 +34,7 @@ pub struct Status {
 
 #[derive(Default)]
 pub struct Jobs {
-    /// Those that have begun, each with the commands whose last attempt failed, and the steps whose failure it has caught.
+    /// Those that have begun, each with the commands whose last attempt failed.
     begun: BTreeMap<String, BTreeSet<String>>,
     /// With the step that failed, if one did.
     finished: HashMap<String, Option<String>>,
@@ -64,12 +64,12 @@ impl Jobs {
             "job_finished" => {
                 self.told.insert(name.into());
                 self.finished.insert(name.into(), subgraph.map(String::from));
-                if let Some((failed, step)) = self.begun.get_mut(name).zip(event["caught"].as_str()) {
-                    failed.insert(step.into());
-                }
             }
-            "run_finished" if let Some(step) = subgraph.filter(|_| event["status"] == "failed") => {
-                self.finished.entry(job_of(step).into()).or_insert(Some(step.into()));
+            "run_finished" if event["status"] == "failed" => {
+                let own = event["failures"].as_array().into_iter().flatten().filter(|it| it["kind"] == "own");
+                for step in subgraph.into_iter().chain(own.filter_map(|it| it["step"].as_str())) {
+                    self.finished.entry(job_of(step).into()).or_insert(Some(step.into()));
+                }
             }
             "command_started" | "command_finished" => {
                 let job = job_of(name);

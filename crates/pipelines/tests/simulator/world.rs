@@ -198,6 +198,10 @@ impl World for Sim {
         self.call(|scene| scene.receipts.iter().filter(is_ahead).map(|it| it.0.clone()).collect()).await
     }
 
+    async fn was_accepted(&self, run: &str) -> Result<bool> {
+        self.call(|scene| scene.runs.iter().any(|it| it.id == run)).await
+    }
+
     async fn has_begun(&self, run: &str) -> Result<bool> {
         self.call(|scene| scene.runs.iter().any(|it| it.id == run && it.has_begun)).await
     }

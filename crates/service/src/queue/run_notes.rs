@@ -118,8 +118,11 @@ impl Queue {
     /// Whether the run has begun, or has been given a place or a cancel. If not, nothing is lost by accepting it anew, as is
     /// needed if its first request was cut short.
     pub(super) async fn has_left_trace(&self, id: &str, state: String) -> Result<bool> {
-        Ok(self.with_note(RunNote::Place, id, notes::read).await?.is_some()
-            || self.has_had_root_or_cancel(id, state).await?)
+        Ok(self.has_had_place(id).await? || self.has_had_root_or_cancel(id, state).await?)
+    }
+
+    pub(super) async fn has_had_place(&self, id: &str) -> Result<bool> {
+        Ok(self.with_note(RunNote::Place, id, notes::read).await?.is_some())
     }
 
     pub(super) async fn has_had_root_or_cancel(&self, id: &str, state: String) -> Result<bool> {

@@ -195,6 +195,10 @@ impl World for Served {
         self.with_receipts(move |receipts| receipts.ahead_of(heads)).await
     }
 
+    async fn was_accepted(&self, run: &str) -> Said<bool> {
+        said(self.queue.has_had_place(run).await)
+    }
+
     async fn has_begun(&self, run: &str) -> Said<bool> {
         let state = format!("{}/{run}", self.queue.options.shared_state().unwrap_or_default());
         said(self.queue.has_had_root_or_cancel(run, state).await)
