@@ -2,6 +2,7 @@
 
 use crate::approvals::await_waiting;
 use crate::object_storage::seaweed;
+use crate::standing::NONE_LATER;
 use crate::support::{CLEANING, Service, assert_contains, eventually};
 use std::io::{BufRead, BufReader, Write};
 
@@ -336,7 +337,7 @@ fn a_groups_run_that_is_queued_in_a_backup_goes_on_only_once_it_is_resumed() {
             service.start(&[]);
             service.expect(&id, status);
         }
-        assert_eq!(service.command(&["submit", "--resume", &id, "--wait"], 0).0, "v1");
+        assert_eq!(service.command(&["submit", "--resume", &id, NONE_LATER, "--wait"], 0).0, "v1");
     }
 }
 
@@ -354,7 +355,7 @@ fn a_groups_run_with_approvals_is_held_back_once_for_each_copy() {
     };
     copy(&mut service);
     service.expect(&id, "failed");
-    service.command(&["submit", "--resume", &id], 0);
+    service.command(&["submit", "--resume", &id, NONE_LATER], 0);
     await_waiting(&service, &id);
     service.command(&["submit", "--approve", &id, "--approval=first"], 0);
     eventually("the second approval", || {
@@ -362,7 +363,7 @@ fn a_groups_run_with_approvals_is_held_back_once_for_each_copy() {
     });
     copy(&mut service);
     service.expect(&id, "failed");
-    service.command(&["submit", "--resume", &id], 0);
+    service.command(&["submit", "--resume", &id, NONE_LATER], 0);
     await_waiting(&service, &id);
     service.command(&["submit", "--approve", &id, "--approval=second", "--wait"], 0);
 }

@@ -3,7 +3,7 @@
 use crate::approvals::await_waiting;
 use crate::object_storage::seaweed;
 use crate::replicas::with_shared;
-use crate::support::{Process, Service, assert_contains};
+use crate::support::{Process, Service, assert_contains, eventually};
 
 /// Its tests wait while `NAME.hold` exists, and fail if `NAME.fail` does.
 const DEPLOY: &str = r#"treatment main(place: String, name: String) {
@@ -18,6 +18,7 @@ treatment finally(place: String, name: String, status: String) {
 const PUT_QUEUE_BACK: &str = "rm .offshoot/service/queue.db*; cp backup/service/queue.db* .offshoot/service";
 const PUT_FOLDER_BACK: &str = "rm -r .offshoot; cp -a backup .offshoot";
 const COPY_OVER_FOLDER: &str = "rm -f .offshoot/service/queue.db-*; cp -a backup/. .offshoot";
+pub const NONE_LATER: &str = "--again=group:site";
 /// A file may be renamed while it copies.
 const BACK_UP: &str = "rm -rf backup; until cp -a .offshoot backup; do rm -rf backup; done";
 /// The folder of a stopped service, with its very seal.
@@ -70,7 +71,7 @@ fn a_supersession_is_noted_before_it_is_confirmed() {
     restart(&mut service, BACK_UP, &["--concurrency=0"]);
     let new = deploy(&service, "new", &["--supersede"]);
     restart(&mut service, &format!("{PUT_QUEUE_BACK}; rm old.fail"), &[]);
-    assert_contains(service.command(&["submit", "--resume", &old, "--wait"], 130).1, &new);
+    assert_contains(service.command(&["submit", "--resume", &old, NONE_LATER, "--wait"], 130).1, &new);
     assert_eq!(service.starts("old"), 1);
 }
 
@@ -87,7 +88,8 @@ fn a_root_that_no_service_looks_after_ends_at_its_next_claim_once_it_is_supersed
         by_hand.stderr(std::fs::File::create(service.path("said")).unwrap());
         let mut root = Process(by_hand.spawn().unwrap());
         service.await_starts("old", 2);
-        let new = deploy(&service, "new", &["--supersede"]);
+        let new = deploy(&service, "new", &[]);
+        eventually("its entry", || service.shell("ls .offshoot/service/groups/*").contains(&new).then_some(()));
         service.release("old");
         assert_eq!(root.exit_code(), Some(130), "{claim}: {}", service.read("said"));
         assert_contains(service.read("said"), &format!("run {new} of the group `site` has superseded it"));
@@ -184,7 +186,7 @@ fn a_restored_queue_leaves_a_groups_runs_to_be_resumed_in_their_order() {
     ids.iter().for_each(|id| drop(service.expect(id, "failed")));
     // It is an original from then on, wherever it is moved.
     restart(&mut service, "true", &["--concurrency=0"]);
-    ids.iter().for_each(|id| drop(service.order(id, "resume", 200)));
+    ids.iter().for_each(|id| drop(service.command(&["submit", "--resume", id, NONE_LATER], 0)));
     restart(&mut service, "mv .offshoot moved; mv moved .offshoot", &[]);
     ids.iter().for_each(|id| drop(service.expect(id, "succeeded")));
     assert_eq!(service.read("live"), "a\nb\n");
@@ -221,7 +223,7 @@ fn commands_get_a_rising_fence_and_ids_that_outlast_attempts_and_restores() {
     service.expect(&deploy(&service, "b", &[]), "succeeded");
     restart(&mut service, PUT_FOLDER_BACK, &[]);
     service.expect(&first, "failed");
-    service.command(&["submit", "--resume", &first, "--wait"], 0);
+    service.command(&["submit", "--resume", &first, NONE_LATER, "--again=stdout", "--wait"], 0);
     service.expect(&deploy(&service, "c", &[]), "succeeded");
 
     assert_eq!(service.shell("cat a-0 a-1 | uniq -c | awk '{ print $1 }' | xargs"), "3 3\n");

@@ -25,8 +25,10 @@ mod parameters;
 mod pipelines;
 mod reasons;
 mod recent_parts;
+mod rehoming;
 mod repeats;
 mod replicas;
+mod restores;
 mod retention;
 mod rights;
 mod root_quota;
@@ -117,6 +119,8 @@ pub struct Queue {
     replica: String,
     /// If there are none.
     seal: Option<seal::Seal>,
+    /// It is known whether `--state` is a copy.
+    is_bucket_examined: tokio::sync::watch::Sender<bool>,
     keys: Arc<Keys>,
     supervisors: Supervisors,
     engines: Engines,
@@ -193,6 +197,7 @@ impl Queue {
             changes,
             replica,
             seal,
+            is_bucket_examined: Default::default(),
             keys,
             supervisors: Supervisors::default(),
             engines: Engines::start(&options).await?,
@@ -219,8 +224,8 @@ impl Queue {
             moving::move_queue(&queue, earlier).await?;
         }
         if queue.is_shared() {
+            queue.clone().examine_bucket().await;
             replicas::join(&queue).await?;
-            tokio::spawn(run_notes::keep_recalling_cancels(queue.clone()));
             tokio::spawn(retention::keep_sweeping_folders(queue.clone()));
         }
         let adoption = Arc::new(queue.adopting.clone().write_owned().await);
@@ -232,6 +237,13 @@ impl Queue {
             queue.end_root_with_withdrawn_rights(&queue.located(row.clone()).run).await?;
             supervisor::start(&queue, row, Some(adoption.clone()));
         }
+        if !queue.is_shared() {
+            tokio::spawn(queue.clone().examine_bucket());
+        }
+        if queue.options.state.is_some() {
+            tokio::spawn(run_notes::keep_recalling_cancels(queue.clone()));
+        }
+        tokio::spawn(rehoming::tell_states(queue.clone()));
         tokio::spawn(queue.clone().keep_dispatching());
         tokio::spawn(counts::keep_right(queue.clone()));
         tokio::spawn(root_quota::keep_pace(queue.clone()));
@@ -448,8 +460,8 @@ impl Queue {
                     self.note_cancel(&superseded).await?;
                 }
             }
-            self.note_place(&run).await?;
         }
+        self.note_place(&run).await?;
         if supersedes {
             self.note_supersession(&row).await?;
         }
@@ -475,7 +487,7 @@ impl Queue {
         };
         let (encrypts, proposed, queue) = (self.database.read(look).await?, fresh.clone(), self.clone());
         let id = blocking(move || note.propose(proposed, &digest, &queue.keys, encrypts)).await?;
-        let state = format!("{}/{id}", self.options.shared_state().unwrap_or_default());
+        let state = format!("{}/{id}", self.options.state.as_deref().unwrap_or_default());
         let refusal = Error::Conflict(format!(
             "this idempotency key is that of run {id}, which a restore of the database has forgotten. Whatever it has done \
              is in `{state}`. To run it again, give another key"

@@ -7,7 +7,8 @@
 use super::database::{Database, Db, Record, from_json, values};
 use super::rows::{self, Row};
 use super::{Queue, groups, labels, opening, tallies};
-use crate::model::{RunStatus, Submission};
+use crate::outputs::receipt;
+use crate::model::{Run, RunStatus, Submission};
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +17,7 @@ use offshoot_run::approvals::Approvals;
 use offshoot_run::group::{Member, Note};
 use offshoot_run::term::Term;
 use serde_json::Value;
+use std::path::Path;
 use std::sync::Arc;
 
 /// A setting of the old database, which then serves no more: the number of the last run that has moved.
@@ -146,6 +148,11 @@ pub(super) fn read(db: &dyn Db, after: i64) -> Result<Vec<Moving>> {
 async fn move_files(queue: Arc<Queue>, Moving { row, mut records, tally }: Moving) -> Result<Option<Moving>> {
     let id = row.run.id.clone();
     if queue.row_if_any(&id).await?.is_some_and(|there| there.terms >= row.terms) {
+        // A later run may have come since that try.
+        let sql = "UPDATE runs SET superseded_by = coalesce(superseded_by, ?2) WHERE id = ?1";
+        if let Some(later) = row.run.superseded_by {
+            queue.database.write(move |db| db.execute(sql, values![id, later])).await?;
+        }
         return Ok(None);
     }
     let moved = blocking(move || {
@@ -171,11 +178,30 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records, tally }: Movin
         if queue.folder(&row.run.id).path.exists() && !has_gone_on(&row, &term)? {
             copy_history(&queue, &row, &term)?;
         }
+        if row.term_in_store().is_none() {
+            leave_behind(&row, &term, &mut run[0])?;
+        }
         run[0].set("home", MOVED);
         run[0].set("state_url", term.state);
         Ok(Some(Moving { row, records, tally }))
     });
     moved.await.map_err(Error::cannot(format!("move run {id} to the database")))
+}
+
+/// A local state goes no further. Its download is the packed one from now on, which has a receipt of its own.
+fn leave_behind(row: &Row, term: &Term, record: &mut Record) -> Result {
+    let is_fetched = row.receipt().is_some() && receipt(&row.run).ok().as_deref() == row.receipt();
+    if is_fetched {
+        record.set("outputs", format!("fetched {}", receipt(&Run { state: term.state.clone(), ..row.run.clone() })?));
+    } else if row.receipt().is_some() {
+        record.set("outputs", "unknown");
+    }
+    let state = Path::new(&row.run.state);
+    if row.is_resumable() && state.exists() {
+        let mark = offshoot_os::replace_private_file(&state.join(offshoot_run::folder::MOVED), b"");
+        mark.map_err(Error::cannot_write("mark its state"))?;
+    }
+    Ok(())
 }
 
 /// Whether the bucket knows more of the run than this folder, which is then a backup.

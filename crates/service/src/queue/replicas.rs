@@ -88,7 +88,7 @@ struct Heart {
 
 /// Whether the database has lost a heartbeat that it had confirmed. It has then been restored, whatever its tables and
 /// connections look like.
-fn has_forgotten(db: &dyn Db, replica: &str, heard_at: f64) -> Result<bool> {
+pub fn has_forgotten(db: &dyn Db, replica: &str, heard_at: f64) -> Result<bool> {
     Ok(db.query("SELECT id FROM replicas WHERE id = ?1 AND heard_at >= ?2", values![replica, heard_at])?.is_empty())
 }
 

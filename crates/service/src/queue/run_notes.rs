@@ -1,5 +1,4 @@
-//! What replicas note of a run in their bucket before they confirm it, since a restored database may lack it. Without
-//! replicas only a cancel is noted.
+//! What a service notes of a run in its bucket before it confirms that, since a restored database may lack it.
 
 use super::database::{Db, from_json};
 use super::rows::{self, Row};
@@ -16,7 +15,7 @@ use std::sync::Arc;
 pub enum RunNote {
     /// It has been cancelled, at the [`Stage`] that this holds.
     Cancel,
-    /// The names of its upload's parts, in JSON.
+    /// The names of its upload's parts, in JSON. Only replicas keep those in the bucket.
     Parts,
     /// It has been given a place in a group.
     Place,
@@ -43,7 +42,7 @@ impl Stage {
 }
 
 /// A supervisor looks for a cancel only as it begins, and a run that waits has none. The database may have been restored
-/// whenever it is reached anew.
+/// whenever it is reached anew, or has lost a heartbeat.
 pub async fn keep_recalling_cancels(queue: Arc<Queue>) {
     let mut connections = queue.changes.listen(String::new());
     loop {
@@ -77,7 +76,7 @@ impl Queue {
         id: &str,
         call: impl FnOnce(&str) -> offshoot_s3::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let prefix = self.options.state.as_ref().filter(|_| self.is_shared() || matches!(note, RunNote::Cancel));
+        let prefix = self.options.state.as_ref().filter(|_| self.is_shared() || !matches!(note, RunNote::Parts));
         let Some(prefix) = prefix else { return Ok(T::default()) };
         let url = match note {
             RunNote::Cancel => format!("{prefix}/.offshoot/cancels/{id}"),

@@ -27,6 +27,8 @@ struct Replica {
     process: Rc<Process>,
     name: String,
     sightings: Rc<RefCell<Sightings>>,
+    /// How often its heartbeats have found the database restored.
+    restores: Cell<u32>,
     /// The term of its latest supervisor, and whether that has ended.
     supervised: RefCell<Option<(String, Rc<Cell<bool>>)>>,
 }
@@ -42,6 +44,7 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, delay: Duration) {
         process,
         name,
         sightings: Rc::default(),
+        restores: 0.into(),
         supervised: None.into(),
     });
     world.tasks.spawn(&replica.process, replica.clone().keep_claiming());
@@ -54,10 +57,13 @@ pub fn start(world: &Rc<World>, machine: &Rc<Machine>, delay: Duration) {
 
 impl Replica {
     async fn keep_claiming(self: Rc<Self>) {
-        let (mut witness, name) = (Witness::default(), &self.name);
+        let (mut witness, mut heard_at, name) = (Witness::default(), None, &self.name);
         loop {
             let claim = |db: &dyn Db| {
-                replicas::heartbeat(db, name, db.now()?, &mut witness)?;
+                if heard_at.map_or(Ok(false), |time| replicas::has_forgotten(db, name, time))? {
+                    self.restores.update(|count| count + 1);
+                }
+                replicas::heartbeat(db, name, *heard_at.insert(db.now()?), &mut witness)?;
                 match db.column("SELECT status FROM runs", &[])?[0] {
                     RunStatus::Queued => shares::claim(db, name, 1, 1, |_| 1)?,
                     RunStatus::Running => replicas::take_orphans(db, name, 1)?,
@@ -84,9 +90,9 @@ impl Replica {
     async fn keep_recalling_cancels(self: Rc<Self>) {
         let (world, machine) = (&self.world, &self.machine);
         loop {
-            let restores = world.restores.get();
+            let restores = self.restores.get();
             world.tasks.sleep(PERIOD).await;
-            if world.restores.get() != restores
+            if self.restores.get() != restores
                 && let Some(row) = world.ask_database(machine, |db| rows::if_in_care_of(db, &self.name, RUN)).await
                 && world.is_cancel_noted(machine, &row).await
             {

@@ -33,7 +33,7 @@ struct World {
     sites: [Rc<Site>; 2],
     has_moved: Cell<bool>,
     roots: RefCell<Vec<Rc<Root>>>,
-    /// The ids of the runs that have deployed, each with whether it is in the group. A later run has a greater id.
+    /// The ids of the runs that have deployed, each with whether it is in the group. A `plain` one has no `once`. A later run has a greater id.
     deployed: RefCell<BTreeMap<String, bool>>,
     /// Those whose rejection has been confirmed, and that haven't been resumed since.
     rejected: RefCell<BTreeSet<String>>,
@@ -81,7 +81,7 @@ impl World {
     fn note_deployment(&self, id: &str, is_in_group: bool) {
         self.tell(format!("{id} deploys"));
         let mut deployed = self.deployed.borrow_mut();
-        assert!(deployed.insert(id.into(), is_in_group).is_none(), "a `once` command ran twice");
+        assert!(deployed.insert(id.into(), is_in_group).is_none() || id.contains("plain"), "a `once` command ran twice");
         let is_after_later = deployed.iter().any(|(other, is_in_group)| *is_in_group && **other > *id);
         assert!(!(is_in_group && is_after_later), "a group went backwards");
     }

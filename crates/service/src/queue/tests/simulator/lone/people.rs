@@ -35,7 +35,8 @@ pub async fn keep_asking(world: Rc<World>) {
 
 fn submit(world: &World, site: &Site, number: u32) {
     let (is_in_group, asks, supersedes) = (world.one_in(2), world.one_in(4), world.one_in(2));
-    let id = format!("{number:03}{}{}", if is_in_group { "group" } else { "" }, if asks { "asks" } else { "" });
+    let kind = if !is_in_group { "" } else if world.one_in(2) { "group" } else { "groupplain" };
+    let id = format!("{number:03}{kind}{}", if asks { "asks" } else { "" });
     world.tell(format!("{id} is submitted{}", if is_in_group && supersedes { ", and supersedes" } else { "" }));
     let noted_number = site.note().members().unwrap().pop().map_or(0, |latest| latest.number);
     let (group, new) = (is_in_group.then(|| "site".into()), super::super::super::new_run(&id, "team"));
@@ -44,6 +45,12 @@ fn submit(world: &World, site: &Site, number: u32) {
         groups::cancel_older(site.db(), "", &row).unwrap();
         place.note.add(&place.member).unwrap();
     }
+}
+
+/// The user has looked at what is deployed.
+pub fn again(world: &World, id: &str) -> Vec<String> {
+    let has_later = world.deployed.borrow().iter().any(|(other, is_in_group)| *is_in_group && **other > *id);
+    Vec::from_iter((!has_later).then(|| "group:site".into()))
 }
 
 fn attend_to(world: &Rc<World>, site: &Rc<Site>, row: &Row) {
@@ -65,7 +72,7 @@ fn attend_to(world: &Rc<World>, site: &Rc<Site>, row: &Row) {
             .iter()
             .filter(|it| it.state(id).join(JOURNAL).exists())
             .for_each(|it| _ = root::start(world, it, id, None));
-    } else if row.is_resumable() && rows::resume(db, id, &[], 100).is_ok() {
+    } else if row.is_resumable() && rows::resume(db, id, &again(world, id), 100).is_ok() {
         world.tell(format!("{id} is resumed"));
         world.rejected.borrow_mut().remove(id);
         site.disk(id, |disk| disk.folder.has_had_root = false);

@@ -1,17 +1,21 @@
 //! A root that may wait for an approval, deploys once, and may then fail once. Its state is a real one.
 
 use super::super::tasks::Process;
+use super::people::again;
 use super::{Site, World};
 use offshoot_core::{Outcome, Status};
 use offshoot_custody::{Cause, Refusal, RootEnding, StartMode};
-use offshoot_run::group::Place;
+use offshoot_run::group::{Place, doubt};
 use offshoot_storage::Store;
 use std::cell::{Cell, RefCell};
 use std::fs;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
+/// Of a command on an engine, beyond its root.
+pub const LEASE: Duration = Duration::from_secs(3);
 pub const JOURNAL: &str = "journal";
 /// A file in the state.
 pub const ANSWER: &str = "answer";
@@ -132,6 +136,23 @@ impl Life {
         }
     }
 
+    /// Nothing is asked as it starts, and its engine carries on for a while if a restore ends the root.
+    async fn deploy_plainly(&self) -> Result<(), End> {
+        let worked = self.work().await;
+        if let Err(End::Displaced) = worked {
+            let (world, id) = (self.world.clone(), self.id.clone());
+            self.world.tasks.spawn(&Rc::default(), async move {
+                world.sleep_up_to(LEASE.as_millis() as u64 / 2).await;
+                world.tell("an engine outlives its root");
+                world.note_deployment(&id, true);
+            });
+        }
+        worked?;
+        self.world.note_deployment(&self.id, true);
+        self.commit("deployed");
+        Ok(())
+    }
+
     async fn run(&self, briefing: Option<Briefing>) -> Result<End, End> {
         let (words, recorded_place) = self.open(briefing.as_ref())?;
         let has = |word: &str| words.iter().any(|it| it == word.as_bytes());
@@ -139,6 +160,7 @@ impl Life {
             return Ok(End::Own(Status::Succeeded, ""));
         }
         self.site.disk(&self.id, |disk| disk.has_begun = true);
+        let is_by_hand = briefing.is_none();
         let place = match briefing {
             Some(Briefing { mode: StartMode::WindUp(outcome), .. }) => return Ok(End::Own(outcome.status, "wound up")),
             Some(briefing) => briefing.place,
@@ -146,6 +168,9 @@ impl Life {
         };
         Self::check_standing(place.as_ref())?;
         let is_a_copy = self.with_store(|store| store.is_a_copy(true)).unwrap();
+        if is_by_hand && is_a_copy && place.is_some() && doubt("site", &again(&self.world, &self.id)).is_some() {
+            return Ok(End::Own(Status::Invalid, "its place is in doubt"));
+        }
         self.work().await?;
         self.commit("built");
         if self.id.ends_with("asks")
@@ -154,7 +179,9 @@ impl Life {
             return Ok(End::Own(Status::Failed, "it was rejected"));
         }
         self.work().await?;
-        if !has("deployed") {
+        if self.id.contains("plain") && !has("deployed") {
+            self.deploy_plainly().await?;
+        } else if !has("deployed") {
             if is_a_copy || has("claimed") {
                 return Ok(End::Own(Status::Failed, if is_a_copy { "its state is a copy" } else { "it was cut off" }));
             } else if self.world.one_in(3) {

@@ -8,7 +8,7 @@ use crate::model::RunStatus;
 use crate::queue::database::Db;
 use crate::queue::rows::{self, Row};
 use crate::queue::seal::Noted;
-use crate::queue::{groups, moving, shares};
+use crate::queue::{groups, moving, restores, shares};
 use offshoot_core::Outcome;
 use offshoot_custody::{Change, Claim, Driver, Facts, Folder, Outlasted, RootEnd, Service, StartMode};
 use offshoot_run::group::{Member, Place};
@@ -228,7 +228,12 @@ impl Driver for Supervisor {
             return self.yield_to(&later.id).await;
         }
         note.add(&member).unwrap();
-        members.iter().filter(|it| it.id != member.id).for_each(|earlier| note.remove(earlier).unwrap());
+        for earlier in members.iter().filter(|it| it.id != member.id) {
+            let holds = |root: &Rc<Root>| root.state == self.site.state(&earlier.id) && !root.process.is_dead.get();
+            self.world.tasks.until(|| !self.world.roots.borrow().iter().any(holds)).await;
+            _ = note.remove(earlier);
+        }
+        self.pause(restores::turn_in_doubt_for(self.site.db(), root::LEASE).unwrap()).await;
     }
 
     async fn yield_if_superseded(&mut self) {
