@@ -14,6 +14,7 @@ mod leases;
 mod mailbox;
 mod masking;
 mod network;
+mod outward;
 mod process;
 mod questions;
 mod resident;
@@ -35,6 +36,6 @@ pub use version::{note_own_treatments, own_version};
 
 /// Tells the user. It may be called under the core's lock.
 fn warn(message: impl std::fmt::Display) {
-    offshoot_os::Stderr::notify(format!("offshoot: {message}\n").as_bytes());
+    offshoot_os::Stderr::notify(format!("offshoot: {}\n", outward::text(message.to_string())).as_bytes());
     reporting::note_write();
 }

@@ -34,6 +34,7 @@ pub fn with_earlier_secrets(
         store.note_secrets(note).map_err(|fault| Outcome::from(fault).message)?;
     }
     secrets.extend((0..).zip(earlier).map(|(number, value)| (format!("earlier:{number}").into(), value.into())));
+    crate::outward::hide(&secrets);
     Ok(secrets)
 }
 

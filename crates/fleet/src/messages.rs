@@ -186,7 +186,7 @@ pub fn is_among(needs: &Needs, among: &Needs) -> bool {
         && (among.os.is_none() || among.os == needs.os)
         && (among.arch.is_none() || among.arch == needs.arch)
         && (among.image.is_none() || image_name(among) == image_name(needs))
-        && (among.gpus.unwrap_or(0) == 0 || needs.gpus.unwrap_or(0) > 0)
+        && (among.gpus.unwrap_or(0) == 0 || needs.to_ask_for(true).has_gpus())
 }
 
 /// Items that wait their turn on their parent's link, each of which will then want an engine.

@@ -5,6 +5,12 @@ use bytes::Bytes;
 /// How the place of such a secret starts. The audience follows. By itself, it is the place of the run's [`Ticket`].
 pub const PLACE: &str = "identity:";
 
+/// How the header of each token starts, by which a mask knows one that it wasn't told of.
+pub const HEADER_START: &str = r#"{"alg":"RS256","kid":""#;
+
+/// The length of the secret by which a run knows its tokens' claims.
+pub const MARK_BYTES: usize = 64;
+
 /// What an engine needs to get a token from the run's service.
 pub struct Ticket {
     pub url: String,
@@ -15,6 +21,10 @@ impl Ticket {
     /// In hex, or else the masking of a secret's parts would hide the service's address in logs.
     pub fn to_text(&self) -> String {
         format!("{} {}", self.password, self.url).bytes().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    pub fn is_one(secret: &[u8]) -> bool {
+        Self::of_request(&request(secret, b"")).is_some_and(|(ticket, _)| ticket.url.starts_with("http"))
     }
 
     /// Reads a [`request`], and also gives its audience.

@@ -98,8 +98,13 @@ impl Needs {
 
     pub const WHOLE_GPU: u64 = 1000;
 
+    /// The tag `gpu` stands for one, unless it says otherwise.
+    pub fn gpu_count(&self) -> u64 {
+        self.gpus.unwrap_or_else(|| self.tags.iter().any(|tag| tag == "gpu").into())
+    }
+
     pub fn has_gpus(&self) -> bool {
-        self.gpus > Some(0)
+        self.gpu_count() > 0
     }
 
     /// How much of each of its GPUs it takes.

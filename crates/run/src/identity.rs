@@ -1,8 +1,8 @@
 //! What lets a served run's attempts get tokens for `identity`.
 //!
 //! Its *ticket* is the same for all its roots and attempts, so keys, checkpoints and tapes hold. An engine exchanges that
-//! for a token as an attempt starts, and no command sees it. Each token holds the run's *mark*, which is masked as any of the
-//! run's secrets is. So even where a token itself is unknown, no log shows a whole one.
+//! for a token as an attempt starts, and no command sees it. Every mask of the run knows a token by its header. Each also holds
+//! the run's *mark*, which is masked as any of the run's secrets is, so one that is wrapped, split or decoded is of no use either.
 
 use crate::secret_history::Key;
 use offshoot_core::Secrets;

@@ -238,6 +238,10 @@ impl GivenOptions {
         self
     }
 
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.0.get(name)?.last().map(String::as_str)
+    }
+
     /// As on a command line.
     pub fn words(&self) -> impl Iterator<Item = String> {
         self.0.iter().flat_map(|(name, values)| values.iter().map(move |value| format!("--{name}={value}")))

@@ -5,6 +5,7 @@ use offshoot_graph::Program;
 use offshoot_lang::{parse_duration, parse_size};
 use offshoot_run::{GivenOptions, Options, local_command};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Policy")]
@@ -17,7 +18,7 @@ pub struct Policy {
     run_default: Vec<(String, String)>,
     /// The most that a run may give for such an option, or `false` for a switch. It can be given many times
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_limit)]
-    run_limit: Vec<(String, String)>,
+    pub(crate) run_limit: Vec<(String, String)>,
 }
 
 fn parse_option(text: &str) -> Result<(String, String), String> {
@@ -68,13 +69,27 @@ impl Policy {
         for (name, value) in self.run_default.iter().rev() {
             options.entry(name.clone()).or_insert_with(|| value.clone());
         }
-        for (name, limit) in &self.run_limit {
-            let option = Options::submittable().into_iter().find(|option| option.get_long() == Some(name));
-            let usual = option.as_ref().and_then(|option| option.get_default_values().first()?.to_str());
-            if !is_within(options.get(name).map(String::as_str).or(usual), limit) {
-                options.insert(name.clone(), limit.clone());
-            }
-        }
+        let passed = Vec::from_iter(passed_limits(&self.run_limit, |name| options.get(name).map(String::as_str)));
+        options.extend(passed);
         options
     }
+
+    /// What a run that has waited without a root may have left of its `timeout`.
+    pub(crate) fn time_left(&self, left: Option<Duration>) -> Option<Duration> {
+        let limits = self.run_limit.iter().filter(|(name, _)| name == "timeout");
+        left.map(|left| limits.filter_map(|(_, limit)| parse_duration(limit).ok()).fold(left, Duration::min))
+    }
+}
+
+/// Those that a run with the `given` options, or else the usual ones, would pass.
+pub fn passed_limits<'a>(
+    limits: &[(String, String)],
+    given: impl Fn(&str) -> Option<&'a str>,
+) -> impl Iterator<Item = (String, String)> {
+    let is_passed = move |(name, limit): &&(String, String)| {
+        let option = Options::submittable().into_iter().find(|option| option.get_long() == Some(name));
+        let usual = option.as_ref().and_then(|option| option.get_default_values().first()?.to_str());
+        !is_within(given(name).or(usual), limit)
+    };
+    limits.iter().filter(is_passed).cloned()
 }

@@ -76,7 +76,7 @@ async fn exchange(request: &[u8]) -> Result<Bytes, String> {
             Ok((status, body)) => {
                 let said = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
                 let why = said["error"].as_str().map_or_else(|| format!("`{url}` answered {status}"), String::from);
-                if status.is_server_error() { why } else { return Err(why) }
+                if offshoot_web::patience::is_passing(status) { why } else { return Err(why) }
             }
             Err(error) => {
                 let cause = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()).last();

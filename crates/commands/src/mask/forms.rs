@@ -2,12 +2,14 @@
 //!
 //! Tools disagree on which characters to escape, so a form is matched a character at a time, each in any spelling.
 
+use super::exact::Exact;
 use super::fragments::{FRAGMENT_BYTES, Fragments, secret_words};
 use super::openings::Openings;
 use super::wrapping::Wrapped;
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
+use offshoot_graph::identity::{MARK_BYTES, Ticket};
 use serde_json::Value;
 use std::collections::BTreeSet;
 
@@ -34,6 +36,7 @@ pub struct SecretForms {
     starts: Vec<Vec<usize>>,
     /// By their first bytes too.
     wrapped: Vec<Vec<Wrapped>>,
+    exact: Vec<Vec<Exact>>,
     fragments: Fragments,
     openings: Openings,
     /// Some secret is unknown, so any text may be it.
@@ -62,8 +65,12 @@ impl Found {
 
 impl SecretForms {
     pub fn new(secrets: &[Bytes]) -> Self {
-        let mut forms = BTreeSet::new();
-        for value in &values(secrets) {
+        let (mut forms, has_tokens) = (BTreeSet::new(), secrets.iter().any(|secret| Ticket::is_one(secret)));
+        let mut values = values(secrets);
+        // A token has the run's mark in base64, and may be encoded again, as for a login.
+        let in_tokens = secrets.iter().filter(|secret| has_tokens && secret.len() == MARK_BYTES);
+        values.extend(in_tokens.flat_map(|mark| in_base64(mark)));
+        for value in &values {
             forms.extend(lines(value).chain([&value[..]]).map(|text| Form { text: text.into(), wraps: false }));
             // Tools drop its last line end, or find one in its file that it doesn't have here.
             forms.extend(in_base64(value).chain(in_base64(value.trim_ascii())).map(|text| Form { text, wraps: true }));
@@ -86,8 +93,14 @@ impl SecretForms {
             word.add_to(&mut openings);
             wrapped[usize::from(word.first_byte())].push(word);
         }
+        let mut exact = Vec::from_iter(starts.iter().map(|_| Vec::new()));
+        for form in forms.iter().flat_map(|form| Exact::in_utf16(&form.text)).chain(has_tokens.then(Exact::token)) {
+            let [first, second] = form.opening();
+            openings.add(first, Some(second));
+            exact[usize::from(first)].push(form);
+        }
         let hides_all = secrets.iter().any(|secret| secret == offshoot_graph::UNKNOWN_SECRET);
-        Self { forms, starts, wrapped, fragments, openings, hides_all }
+        Self { forms, starts, wrapped, exact, fragments, openings, hides_all }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,6 +119,7 @@ impl SecretForms {
             may_be_fragment => Found { may_be_fragment, ..Found::default() },
         };
         self.starts[usize::from(text[0])].iter().for_each(|&index| self.forms[index].find(text, &mut found));
+        self.exact[usize::from(text[0])].iter().for_each(|form| form.find(text, &mut found));
         self.wrapped[usize::from(text[0])].iter().for_each(|word| word.find(&before, text, &mut found));
         found
     }

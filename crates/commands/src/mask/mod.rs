@@ -1,6 +1,7 @@
 //! Hides secrets in what a command prints, however that is cut into pieces.
 
 mod archive;
+mod exact;
 mod forms;
 mod fragments;
 mod merged;

@@ -46,7 +46,8 @@ impl Execution {
         let Op::Scope { place: Place::Engine(needs) | Place::Pool { needs, .. }, .. } = &step.node.op else {
             return None;
         };
-        let may_wait = needs.gpus.is_some() && !self.single && !step.contents.has(Contents::DEFERS);
+        let may_wait =
+            (needs.gpus.is_some() || needs.tags.is_some()) && !self.single && !step.contents.has(Contents::DEFERS);
         // Needs that can't be evaluated fail the step at once.
         if !may_wait || self.item_numbers(id).is_empty() || !self.evaluator(id).needs(needs).ok()?.has_gpus() {
             return None;

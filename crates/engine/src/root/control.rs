@@ -204,7 +204,8 @@ async fn answer(
         return keep_beating(stream).await;
     };
     let exchange = async {
-        stream.write_all(&serde_json::to_vec(&ask(request).await.map_err(io::Error::other)?)?).await?;
+        let reply = ask(request).await.map_err(io::Error::other)?;
+        stream.write_all(&serde_json::to_vec(&crate::outward::masked(&reply).unwrap_or(reply))?).await?;
         stream.shutdown().await
     };
     timeout(REPLY_WAIT_MAX, exchange).await?

@@ -12,6 +12,7 @@ use aws_lc_rs::encoding::AsDer;
 use aws_lc_rs::rsa::{KeyPair, KeySize};
 use aws_lc_rs::signature::{KeyPair as _, RSA_PKCS1_SHA256};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use offshoot_graph::identity::HEADER_START;
 use offshoot_run::identity::{mark, password};
 use serde_json::{Value, json};
 
@@ -116,8 +117,9 @@ impl Queue {
         (claims["iat"], claims["nbf"], claims["exp"]) =
             (time.into(), (time - LEEWAY_SECONDS).into(), (time + LIFE_SECONDS).into());
         claims["jti"] = format!("{}-{}", mark(&run_key), random_hex(16)?).into();
-        let header = json!({ "alg": "RS256", "typ": "JWT", "kid": public_part(&key)["kid"] });
-        let text = [header, claims].map(|part| BASE64.encode(part.to_string())).join(".");
+        let header =
+            format!(r#"{HEADER_START}{}","typ":"JWT"}}"#, public_part(&key)["kid"].as_str().unwrap_or_default());
+        let text = [header, claims.to_string()].map(|part| BASE64.encode(part)).join(".");
         let (mut signature, random) = (vec![0; key.public_modulus_len()], aws_lc_rs::rand::SystemRandom::new());
         key.sign(&RSA_PKCS1_SHA256, &random, text.as_bytes(), &mut signature).map_err(Error::cannot("sign a token"))?;
         Ok(Some(format!("{text}.{}", BASE64.encode(signature))))

@@ -1,5 +1,6 @@
 //! Keeps the database's parameters encrypted, since any may be a part of a signed URL. Unlike secrets they last until the run
-//! expires, for a rerun, so they follow each change of the key.
+//! expires, for a rerun, so they follow each change of the key. They have a copy for each key in use, so it doesn't matter
+//! which a replica has first.
 
 use super::database::{Db, from_json, values};
 use super::opening::{KEY_LOOK_PERIOD, set, setting};
@@ -29,7 +30,8 @@ impl Keys {
     pub fn encrypt_parameters(&self, id: &str, mut submission: Submission) -> Result<Submission> {
         if !submission.parameters.is_empty() {
             let plain = serde_json::json!(std::mem::take(&mut submission.parameters)).to_string();
-            submission.encrypted_parameters = self.encrypt(&owner(id), &plain)?;
+            let copies = self.in_use().into_iter().map(|token| Self::of(&[token]).encrypt(&owner(id), &plain));
+            submission.encrypted_parameters = copies.collect::<Result<Vec<_>>>()?.join(" ");
         }
         Ok(submission)
     }
@@ -38,25 +40,28 @@ impl Keys {
         let stored = std::mem::take(&mut submission.encrypted_parameters);
         if !stored.is_empty() {
             let lost = || Error::Invalid(super::secrets::lost_key("parameters"));
-            submission.parameters = from_json(&self.decrypt(&owner(id), &stored).ok_or_else(lost)?)?;
+            let plain = stored.split(' ').find_map(|copy| self.decrypt(&owner(id), copy));
+            submission.parameters = from_json(&plain.ok_or_else(lost)?)?;
         }
         Ok(submission)
     }
 }
 
-/// Encrypts those that an earlier release has stored, or that another key than the first has encrypted.
+/// Encrypts those that an earlier release has stored, or that other keys than those in use have encrypted.
 pub async fn keep_encrypted(queue: Arc<Queue>) {
     // It couldn't start its own runs any more.
     while queue.is_shared() && persist(|| queue.database.read(replicas::has_other_release)).await {
         tokio::time::sleep(KEY_LOOK_PERIOD).await;
     }
-    let mut last = persist(|| queue.database.read(keys_of_all)).await;
+    // In the midst of a change, this replica may have stored some with fewer keys since another's pass.
+    let mut last = persist(|| queue.database.read(keys_of_all)).await.filter(|_| queue.keys.in_use().len() == 1);
     loop {
-        let tokens = queue.keys.tokens();
+        let keys = Arc::new(queue.keys.at_this_moment());
+        let tokens = keys.tokens();
         let hash =
             blake3::Hash::from(blake3::derive_key("offshoot service keys 1", tokens.join("\n").as_bytes())).to_string();
         if last.as_ref() != Some(&hash) {
-            encrypt_all(&queue, Arc::new(Keys::of(&tokens))).await;
+            encrypt_all(&queue, keys).await;
             let note = || {
                 let hash = hash.clone();
                 queue.database.write(move |db| set(db, LAST_KEYS, &hash))
@@ -101,4 +106,24 @@ fn encrypt_batch(db: &dyn Db, keys: &Keys, after: &str) -> Result<Option<String>
         db.execute("UPDATE submissions SET json = ?2 WHERE id = ?1", values![id, stored])?;
     }
     Ok(batch.pop().map(|(id, _)| id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_key_of_a_replicas_file_opens_them_and_none_that_has_left_it() {
+        let plain = Submission { parameters: [("pin".into(), "1234".into())].into(), ..Submission::default() };
+        let opens = |key: &str, stored: &Submission| {
+            let opened = Keys::of(&[key.into()]).decrypt_parameters("run", stored.clone());
+            opened.is_ok_and(|opened| opened.parameters == plain.parameters)
+        };
+        for in_file in [&["old"][..], &["old", "new"], &["new", "old"], &["new"]] {
+            let stored = Keys::of_file(in_file, &["folder's"]).encrypt_parameters("run", plain.clone()).unwrap();
+            for key in ["old", "new", "folder's"] {
+                assert_eq!(opens(key, &stored), in_file.contains(&key), "{key} after {in_file:?}");
+            }
+        }
+    }
 }

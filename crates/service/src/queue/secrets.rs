@@ -58,6 +58,19 @@ impl Keys {
         Self { file: None, in_file: Mutex::default(), others: tokens.into() }
     }
 
+    #[cfg(test)]
+    pub fn of_file(in_file: &[&str], others: &[&str]) -> Self {
+        let owned = |tokens: &[&str]| Vec::from_iter(tokens.iter().map(|token| token.to_string()));
+        Self { file: None, in_file: owned(in_file).into(), others: owned(others) }
+    }
+
+    /// They don't follow the file.
+    pub fn at_this_moment(&self) -> Self {
+        let mut in_file = self.tokens();
+        let others = in_file.split_off(in_file.len() - self.others.len());
+        Self { file: None, in_file: in_file.into(), others }
+    }
+
     /// What the keys are made from at this moment.
     pub fn tokens(&self) -> Vec<String> {
         let mut in_file = self.in_file.lock();

@@ -6,6 +6,7 @@ use crate::Result;
 use crate::model::Submission;
 use crate::root::{Assignment, Root, Site};
 use offshoot_custody::StartMode;
+use offshoot_run::KeptTurn;
 use std::path::Path;
 
 impl Queue {
@@ -18,7 +19,8 @@ impl Queue {
                 StartMode::Begin => Vec::new(),
                 _ => self.sightings.lock().expect("no holder panics").silences(offshoot_os::now()),
             },
-            kept_turn: super::lines::kept_turn(row, crate::now()),
+            kept_turn: super::lines::kept_turn(row, crate::now())
+                .map(|turn| KeptTurn { timeout_left: options.policy.time_left(turn.timeout_left), ..turn }),
             id: run.id.clone(),
             state: run.state.clone(),
             team: run.team.clone(),
@@ -40,6 +42,7 @@ impl Queue {
             secret_keys: self.keys.for_run(&run.id),
             identity_url: self.identity_url(run),
             forbids_commands: options.policy.no_local_commands,
+            limits: options.policy.run_limit.clone(),
             memory_max: options.memory_max,
             spool_max: options.spool_max,
             cache: options.cache.clone(),

@@ -60,6 +60,9 @@ pub struct Assignment {
     pub identity_url: Option<String>,
     #[serde(default)]
     pub forbids_commands: bool,
+    /// The service's `--run-limit`s.
+    #[serde(default)]
+    pub limits: Vec<(String, String)>,
     pub memory_max: Option<u64>,
     pub spool_max: Option<u64>,
     pub cache: Option<PathBuf>,
@@ -124,7 +127,7 @@ impl Assignment {
                 self.add_service_options(&mut command, site).arg(program)
             }
             _ => {
-                command.current_dir(&folder.path).arg("resume");
+                command.current_dir(&folder.path).arg("resume").args(self.options_for_limits()?);
                 command.args(self.again.iter().chain(&folder.take_again()?).map(|name| format!("--again={name}")));
                 self.add_service_options(&mut command, site).arg(&self.state)
             }
@@ -225,6 +228,29 @@ impl Assignment {
             words.extend(["--reuse".into(), state.into()]);
         }
         words
+    }
+
+    /// A resumed run has its own options, which may be from before a limit, or from elsewhere.
+    fn options_for_limits(&self) -> Result<Vec<String>> {
+        if self.limits.is_empty() {
+            return Ok(Vec::new());
+        }
+        let state = Path::new(&self.state);
+        let stored = offshoot_run::Record::read(state).and_then(|it| it.map(|it| it.latest_options(state)).transpose());
+        let Some(stored) = stored.map_err(Error::cannot("read the run's options"))? else { return Ok(Vec::new()) };
+        let mut words = Vec::new();
+        for (name, limit) in crate::policy::passed_limits(&self.limits, |name| stored.get(name)) {
+            match (&*name, &self.mode) {
+                ("keep-going", StartMode::WindUp(_)) => {}
+                ("keep-going", _) => {
+                    let why =
+                        "the run has --keep-going, which a resume can't change, and the service's --run-limit forbids";
+                    return Err(Error::Invalid(why.into()));
+                }
+                _ => words.push(format!("--{name}={limit}")),
+            }
+        }
+        Ok(words)
     }
 
     /// They are given on every start, since they may have changed. What follows them is never read as an option.

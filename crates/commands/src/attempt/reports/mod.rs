@@ -164,7 +164,7 @@ impl Collector {
             input.consume(data.len());
             output.write_all(&mask.pass(data))?;
         }
-        output.write_all(&mask.flush())?;
+        output.write_all(&mask.finish())?;
         output.flush().and(parsed)
     }
 }

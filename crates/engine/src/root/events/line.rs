@@ -224,7 +224,9 @@ impl Line {
             line: &'a Line,
         }
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as f64 / 1e6;
-        serde_json::to_writer(&mut *out, &Timed { time, line: self }).expect("an event is plain data");
+        let masked = crate::outward::masked(self);
+        serde_json::to_writer(&mut *out, &Timed { time, line: masked.as_ref().unwrap_or(self) })
+            .expect("an event is plain data");
         out.push(b'\n');
     }
 }

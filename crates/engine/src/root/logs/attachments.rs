@@ -306,9 +306,9 @@ impl Arriving {
 }
 
 impl Drop for Report {
-    /// Adds the end that was held back, as it could have been the start of a secret.
+    /// Adds the end that was held back. If the file was cut short, its engine has masked it whole.
     fn drop(&mut self) {
-        let rest = self.mask.flush();
+        let rest = self.mask.finish();
         _ = self.file.append(&rest);
     }
 }

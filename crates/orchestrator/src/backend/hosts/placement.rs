@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Engines with this tag get a device on a host that hands them out, unless they say how many they want.
-const GPU_TAG: &str = "gpu";
 /// A host with this tag may go at any time. The others are *steady*.
 const SPOT_TAG: &str = "spot";
 /// The load of a host that has an engine for each core.
@@ -52,9 +51,9 @@ impl Offer {
         self.tags.iter().any(|tag| tag == SPOT_TAG)
     }
 
-    /// How many of its GPUs such an engine gets.
+    /// How many of its GPUs such an engine gets. A tag alone also suits a host that gives out none.
     pub fn gpus_for(&self, needs: &Needs) -> u64 {
-        needs.gpus.unwrap_or(u64::from(self.amounts[GPUS] > 0 && needs.tags.iter().any(|tag| tag == GPU_TAG)))
+        needs.gpus.unwrap_or(needs.gpu_count().min(self.amounts[GPUS]))
     }
 
     /// An engine reserves only what it asks for.
@@ -430,11 +429,11 @@ mod tests {
 
     #[test]
     fn the_gpu_tag_takes_a_device_unless_it_says_otherwise() {
-        let tagged = Needs { tags: vec![GPU_TAG.into()], ..Needs::default() };
-        let machines = [machine(&[GPU_TAG], 4, 1, std::slice::from_ref(&tagged))];
+        let tagged = Needs { tags: vec!["gpu".into()], ..Needs::default() };
+        let machines = [machine(&["gpu"], 4, 1, std::slice::from_ref(&tagged))];
         assert_eq!(outcome(&machines, &tagged, &[]), r#"behind engine(tags: ["gpu"])"#);
         assert_eq!(outcome(&machines, &Needs { gpus: Some(0), ..tagged.clone() }, &[]), "host 0");
-        assert_eq!(outcome(&[machine(&[GPU_TAG], 4, 0, std::slice::from_ref(&tagged))], &tagged, &[]), "host 0");
+        assert_eq!(outcome(&[machine(&["gpu"], 4, 0, std::slice::from_ref(&tagged))], &tagged, &[]), "host 0");
     }
 
     #[test]
