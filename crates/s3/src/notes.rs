@@ -16,6 +16,13 @@ pub fn write_if_new(url: &str, content: Vec<u8>) -> Result<()> {
     wait(Object::parse(url)?.write_if_new([content.into()])).map(drop)
 }
 
+/// Leaves a note that `revise` gives nothing for, or that has changed or gone meanwhile.
+pub fn revise(url: &str, revise: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Result<()> {
+    let object = Object::parse(url)?;
+    let Some((etag, old)) = wait(object.read_with_etag())? else { return Ok(()) };
+    revise(&old).map_or(Ok(()), |new| wait(object.write_if_unchanged([new.into()], etag)).map(drop))
+}
+
 /// A note that can't be removed is left.
 pub fn remove(url: &str) -> Result<()> {
     wait(async {

@@ -39,6 +39,16 @@ impl KeyNote {
         if first_digest == digest { Ok(first.id) } else { Err(Key::conflict(&first.id)) }
     }
 
+    /// For one that was written by 0.4.0, or beside a replica of another release.
+    pub fn encrypt_if_plain(&self, keys: &Keys) -> Result {
+        let encrypted = |json: &[u8]| {
+            let Content { id, digest } = serde_json::from_slice(json).ok()?;
+            blake3::Hash::from_hex(&digest).ok()?;
+            serde_json::to_vec(&Content { id, digest: keys.encrypt(OWNER, &digest).ok()? }).ok()
+        };
+        notes::revise(&self.url, encrypted).map_err(unavailable)
+    }
+
     /// Frees the key, unless a later run has it.
     pub fn remove(&self, id: &str) -> Result {
         let is_there = || -> Result<_> { Ok(self.read()?.is_some_and(|content| content.id == id)) };

@@ -3,15 +3,18 @@
 //! which a replica has first.
 
 use super::database::{Db, from_json, values};
+use super::key_notes::KeyNote;
 use super::opening::{KEY_LOOK_PERIOD, set, setting};
 use super::secrets::Keys;
-use super::{Queue, persist, replicas};
+use super::{Queue, persist, replicas, rows};
 use crate::model::Submission;
-use crate::{Error, Result};
+use crate::{Error, Result, blocking};
 use std::sync::Arc;
 
 /// A setting with a hash of the keys with which all parameters were last encrypted anew.
 pub(super) const LAST_KEYS: &str = "parameters' keys";
+/// A setting that is `yes` while no run whose digest is withheld has it plain in its key's note.
+const ARE_NOTES_ENCRYPTED: &str = "key notes encrypted";
 /// Stands for the digest of a submission with parameters, which would allow guesses at them.
 pub(super) const WITHHELD: &str = "withheld";
 /// Each may have some MiB.
@@ -55,6 +58,7 @@ pub async fn keep_encrypted(queue: Arc<Queue>) {
     }
     // In the midst of a change, this replica may have stored some with fewer keys since another's pass.
     let mut last = persist(|| queue.database.read(keys_of_all)).await.filter(|_| queue.keys.in_use().len() == 1);
+    let mut notes = None;
     loop {
         let keys = Arc::new(queue.keys.at_this_moment());
         let tokens = keys.tokens();
@@ -69,8 +73,34 @@ pub async fn keep_encrypted(queue: Arc<Queue>) {
             persist(note).await;
             last = Some(hash);
         }
+        // Apart, since it may wait long for the store.
+        notes.get_or_insert_with(|| tokio::spawn(encrypt_key_notes(queue.clone())));
         tokio::time::sleep(KEY_LOOK_PERIOD).await;
     }
+}
+
+async fn encrypt_key_notes(queue: Arc<Queue>) {
+    let is_done = || queue.database.read(|db| Ok(setting(db, ARE_NOTES_ENCRYPTED)?.is_some_and(|it| it == "yes")));
+    if !queue.is_shared() || persist(is_done).await {
+        return;
+    }
+    let mut after = 0;
+    loop {
+        let sql = "SELECT * FROM runs WHERE number > ?1 AND digest = ?2 AND idempotency_key IS NOT NULL ORDER BY number LIMIT ?3";
+        let read =
+            || queue.database.search(move |db| rows::all(db, sql, values![after, WITHHELD, SUBMISSIONS_AT_ONCE]));
+        let batch = persist(read).await;
+        let Some(last) = batch.last() else { break };
+        after = last.number;
+        for row in &batch {
+            let encrypt = || {
+                let (note, keys) = (KeyNote::of(&queue.options, row.key.as_ref()), queue.keys.clone());
+                blocking(move || note.map_or(Ok(()), |note| note.encrypt_if_plain(&keys)))
+            };
+            persist(encrypt).await;
+        }
+    }
+    persist(|| queue.database.write(|db| set(db, ARE_NOTES_ENCRYPTED, "yes"))).await;
 }
 
 /// The hash of the keys with which all parameters are encrypted, if they are.
@@ -100,7 +130,10 @@ fn encrypt_batch(db: &dyn Db, keys: &Keys, after: &str) -> Result<Option<String>
     let mut batch = db.tuples::<(String, String)>(sql, values![after, SUBMISSIONS_AT_ONCE])?;
     for (id, json) in &batch {
         let Some(stored) = Submission::from_stored(json).ok().filter(Submission::has_parameters) else { continue };
-        db.execute("UPDATE runs SET digest = ?2 WHERE id = ?1 AND digest != ?2", values![id, WITHHELD])?;
+        let sql = "UPDATE runs SET digest = ?2 WHERE id = ?1 AND digest != ?2 RETURNING id";
+        if !db.query(sql, values![id, WITHHELD])?.is_empty() {
+            set(db, ARE_NOTES_ENCRYPTED, "no")?;
+        }
         let Ok(plain) = keys.decrypt_parameters(id, stored) else { continue };
         let stored = keys.encrypt_parameters(id, plain)?.to_stored();
         db.execute("UPDATE submissions SET json = ?2 WHERE id = ?1", values![id, stored])?;

@@ -7,10 +7,12 @@ use super::rows::Row;
 use super::run_notes::RunNote;
 use super::{Queue, log_failure, seal};
 use crate::folder::RunFolder;
+use crate::model::RunStatus;
 use crate::outputs::{Outputs, has_any_beside_own_folder, receipt};
 use crate::root::Root;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, stream};
+use offshoot_core::Status;
 use offshoot_run::term::Term;
 use std::sync::Arc;
 use std::time::Duration;
@@ -187,21 +189,44 @@ fn has_stayed(id: &str, term: &Term) -> offshoot_s3::Result<bool> {
     Ok(!term.has_heir()? && !keeper.is_queued_elsewhere()?)
 }
 
-/// Removes this replica's folders of the runs that others have forgotten.
+/// Removes this replica's folders of the runs that others have forgotten, and what it keeps of their failures after a success.
 pub async fn keep_sweeping_folders(queue: Arc<Queue>) {
+    _ = remove_plain_failures(&queue).await.inspect_err(log_failure);
     loop {
         tokio::time::sleep(queue.options.keep_for.clamp(PERIOD_MIN, SWEEP_PERIOD_MAX)).await;
         _ = sweep_folders(&queue).await.inspect_err(log_failure);
+        _ = remove_plain_failures(&queue).await.inspect_err(log_failure);
     }
 }
 
-async fn sweep_folders(queue: &Arc<Queue>) -> Result {
-    let runs = queue.options.data.join("runs");
-    let mut ids = blocking(move || {
-        let entries = runs.read_dir().map_err(Error::cannot("list the runs' folders"))?;
-        Ok(Vec::from_iter(entries.flatten().filter_map(|entry| entry.file_name().into_string().ok())))
+async fn ids_of_folders(queue: &Queue, is_wanted: fn(&RunFolder) -> bool) -> Result<Vec<String>> {
+    let data = queue.options.data.clone();
+    blocking(move || {
+        let entries = data.join("runs").read_dir().map_err(Error::cannot("list the runs' folders"))?;
+        let ids = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+        Ok(ids.filter(|id| is_wanted(&RunFolder::in_service(&data, id))).collect())
     })
-    .await?;
+    .await
+}
+
+/// They have their commands' arguments, and a root that succeeds on another machine can't remove them.
+async fn remove_plain_failures(queue: &Queue) -> Result {
+    for id in ids_of_folders(queue, |folder| offshoot_engine::Remains::is_any_plain(&folder.local_state)).await? {
+        let row = queue.row_if_any(&id).await?.filter(|row| row.term_in_store().is_some());
+        if row.is_some_and(|row| row.run.status == RunStatus::Ended(Status::Succeeded))
+            && queue.submission(&id).await?.is_none_or(|submission| submission.has_parameters())
+        {
+            let path = queue.folder(&id).local_state.join(offshoot_run::folder::FAILED);
+            let remove =
+                move || offshoot_filetree::remove_tree(&path).map_err(Error::cannot("remove a run's failures"));
+            _ = blocking(remove).await.inspect_err(log_failure);
+        }
+    }
+    Ok(())
+}
+
+async fn sweep_folders(queue: &Arc<Queue>) -> Result {
+    let mut ids = ids_of_folders(queue, |_| true).await?;
     ids.sort_unstable();
     for ids in ids.chunks(BATCH_RUNS_MAX as usize) {
         let (first, last) = (ids[0].clone(), ids[ids.len() - 1].clone());

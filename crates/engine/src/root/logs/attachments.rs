@@ -83,6 +83,11 @@ impl Remains {
         numbered(&offshoot_run::folder::local(state)).into_iter().filter_map(whole).collect()
     }
 
+    /// Whether any lacks the key that a success in object storage takes away, as those of 0.4.0 do.
+    pub fn is_any_plain(local_state: &Path) -> bool {
+        numbered(local_state).iter().any(|(_, folder)| !folder.join(KEY_URL).exists())
+    }
+
     pub fn surroundings(&self) -> io::Result<Surroundings> {
         Ok(serde_json::from_slice(&self.read(SURROUNDINGS)?)?)
     }

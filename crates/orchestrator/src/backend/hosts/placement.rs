@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Engines with this tag get a device on a host that hands them out, unless they say how many they want.
 /// A host with this tag may go at any time. The others are *steady*.
 const SPOT_TAG: &str = "spot";
 /// The load of a host that has an engine for each core.
@@ -431,7 +430,7 @@ mod tests {
     fn the_gpu_tag_takes_a_device_unless_it_says_otherwise() {
         let tagged = Needs { tags: vec!["gpu".into()], ..Needs::default() };
         let machines = [machine(&["gpu"], 4, 1, std::slice::from_ref(&tagged))];
-        assert_eq!(outcome(&machines, &tagged, &[]), r#"behind engine(tags: ["gpu"])"#);
+        assert_eq!(outcome(&machines, &tagged, &[]), "behind engine(gpus: 1)");
         assert_eq!(outcome(&machines, &Needs { gpus: Some(0), ..tagged.clone() }, &[]), "host 0");
         assert_eq!(outcome(&[machine(&["gpu"], 4, 0, std::slice::from_ref(&tagged))], &tagged, &[]), "host 0");
     }
