@@ -31,7 +31,7 @@ impl File {
     fn write(&self, team: &Team) {
         let secret = if self.has_secret { "secrets = { key = 'file:web.key' }" } else { "" };
         team.service.write("web.key", &self.key);
-        team.configure(&format!("poll = '1h'\nsupersede = false\n{}\n{secret}", LISTS[self.list].0));
+        team.configure(&format!("poll = '1h'\n{}\n{secret}", LISTS[self.list].0));
     }
 
     fn gives_key_to(&self, branch: usize) -> bool {
@@ -68,7 +68,7 @@ fn play(seed: u64) -> BTreeMap<&'static str, usize> {
     file.write(&team);
     team.start(&[]);
     for step in 0..STEPS {
-        let earlier = random.choice(&runs[runs.len().saturating_sub(4)..]).cloned();
+        let earlier = random.choice(&runs[runs.len().saturating_sub(2)..]).cloned();
         let (what, run) = match (random.usize(..6), earlier) {
             (0, _) => {
                 let key = format!("the-key-of-step-{step}");
@@ -77,7 +77,11 @@ fn play(seed: u64) -> BTreeMap<&'static str, usize> {
                 continue;
             }
             (1 | 2, Some(run)) => {
-                team.service.order(&run.id, "resume", 200);
+                let request = team.service.request(Method::POST, &format!("/v1/runs/{}/resume", run.id));
+                if let Some(refusal) = request.send().unwrap().json::<Value>().unwrap().get("error") {
+                    assert_contains(refusal, "has superseded it");
+                    continue;
+                }
                 ("resume", run)
             }
             (3, Some(run @ Run { branch: Some(branch), .. })) => {
