@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod gitea;
 mod mock;
+mod rights;
 mod starts;
 mod statuses;
 

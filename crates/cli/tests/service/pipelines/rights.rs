@@ -19,7 +19,7 @@ const LISTS: [(&str, [bool; 2]); 4] = [
     ("branches = ['release/*']", [false, true]),
     ("branches = ['main', 'release/*']", [true, true]),
 ];
-const STEPS: usize = 60;
+const STEPS: usize = 40;
 
 struct File {
     list: usize,
@@ -68,14 +68,14 @@ fn play(seed: u64) -> BTreeMap<&'static str, usize> {
     file.write(&team);
     team.start(&[]);
     for step in 0..STEPS {
-        let earlier = random.choice(&runs[runs.len().saturating_sub(2)..]).cloned();
+        let with_key = runs.iter().rfind(|run| run.began_with_key);
+        let earlier = with_key.filter(|_| random.usize(..3) > 0).or(runs.last()).cloned();
+        if random.bool() {
+            let key = format!("the-key-of-step-{step}");
+            file = File { list: random.usize(..LISTS.len()), has_secret: random.usize(..5) > 0, key };
+            file.write(&team);
+        }
         let (what, run) = match (random.usize(..6), earlier) {
-            (0, _) => {
-                let key = format!("the-key-of-step-{step}");
-                file = File { list: random.usize(..LISTS.len()), has_secret: random.usize(..5) > 0, key };
-                file.write(&team);
-                continue;
-            }
             (1 | 2, Some(run)) => {
                 let request = team.service.request(Method::POST, &format!("/v1/runs/{}/resume", run.id));
                 if let Some(refusal) = request.send().unwrap().json::<Value>().unwrap().get("error") {
