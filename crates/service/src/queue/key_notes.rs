@@ -1,4 +1,4 @@
-//! Notes in the replicas' bucket that lead from an idempotency key to its run's id, and so to its state. Every call
+//! Notes in the service's bucket that lead from an idempotency key to its run's id, and so to its state. Every call
 //! blocks.
 //!
 //! A database that is restored forgets later runs. A repeat of such a run's request is then refused, and starts no
@@ -24,9 +24,9 @@ struct Content {
 }
 
 impl KeyNote {
-    /// `None` without replicas, or without a key.
+    /// `None` without a bucket, or without a key.
     pub fn of(options: &ServeOptions, key: Option<&Key>) -> Option<Self> {
-        Some(Self { url: format!("{}/.offshoot/keys/{}", options.shared_state()?, key?.hash()) })
+        Some(Self { url: format!("{}/.offshoot/keys/{}", options.state.as_ref()?, key?.hash()) })
     }
 
     /// Names the key's run unless it has one, and gives whichever was named first.

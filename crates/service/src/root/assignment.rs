@@ -199,6 +199,7 @@ impl Assignment {
             own_directory: Some((own_directory, folder.work())),
             has_own_directory: self.submission.as_ref().is_some_and(|submission| submission.directory.is_none()),
             outbox: self.term.is_some().then(|| folder.path.clone()),
+            lock: (!self.has_replicas).then(|| folder.root_lock()),
             is_in_group: self.is_in_group,
             place: self.place.clone(),
             host_scratch: host_scratch.clone(),
