@@ -160,7 +160,6 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records, tally }: Movin
         let own_url = || format!("{}/{}", queue.options.shared_state().unwrap_or_default(), row.run.id);
         let term = row.term_in_store().unwrap_or_else(|| Term { state: own_url(), name: row.term.clone() });
         for belongings in belongings {
-            queue.uploads.share(&from_json::<Vec<String>>(&belongings.get::<String>("parts")?)?)?;
             // Other replicas lack this folder's key.
             if let Some(secrets) = queue.keys.decrypt(&row.run.id, &belongings.get::<String>("secrets")?) {
                 belongings.set("secrets", queue.keys.encrypt(&row.run.id, &secrets)?);
@@ -168,6 +167,8 @@ async fn move_files(queue: Arc<Queue>, Moving { row, mut records, tally }: Movin
         }
         for submission in submission {
             let stored = Submission::from_stored(&submission.get::<String>("json")?);
+            let parts = Vec::from_iter(stored.iter().flat_map(Submission::parts).cloned());
+            queue.uploads.share(&super::uploads::stored_names(row.edition, &row.run.team, &parts)?)?;
             if stored.as_ref().is_ok_and(Submission::has_parameters) {
                 run[0].set("digest", super::parameters::WITHHELD.to_owned());
             }

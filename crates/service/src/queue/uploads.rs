@@ -37,7 +37,7 @@ pub fn names<'a>(team: &str, ids: impl IntoIterator<Item = &'a String>) -> Resul
 }
 
 /// Earlier releases named parts by their hashes alone.
-fn stored_names(edition: Release, team: &str, ids: &[String]) -> Result<Vec<String>> {
+pub fn stored_names(edition: Release, team: &str, ids: &[String]) -> Result<Vec<String>> {
     if edition < Release::V0_3 { Ok(ids.into()) } else { names(team, ids) }
 }
 

@@ -39,12 +39,15 @@ pub struct BucketOutlet {
     is_tree: bool,
     /// Of retained objects that this root has put, by their indexes. Others are read back before they are removed.
     etags: Mutex<HashMap<u64, String>>,
+    is_state_a_copy: Option<bool>,
+    /// For a copy: what was at each place of versions when this root first came to it.
+    first_versions: HashMap<PathBuf, Option<Head>>,
 }
 
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self { sink, target, is_tree, etags: Mutex::default() })
+        Ok(Self { sink, target, is_tree, etags: Mutex::default(), is_state_a_copy: None, first_versions: HashMap::new() })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {
@@ -77,6 +80,29 @@ impl BucketOutlet {
         self.sight(root, old).check_is_no_newer(root, self.sink, &place)?;
         note_replaced(root, &place, self.sink)?;
         keeping::keep(root, object, old).await.map(|()| true)
+    }
+
+    /// The original of a copied state may have shown this record, which [`Self::gives_way`] doesn't meet if a later one of its
+    /// commit passes it over.
+    fn compare_with_original(&mut self, root: &SinkRoot, record: &Record, object: &Object) -> Result<()> {
+        if self.is_state_a_copy.is_none() {
+            self.is_state_a_copy = Some(root.incarnation > 1 && offshoot_state::seal::is_a_copy(root)?);
+        }
+        if self.is_state_a_copy != Some(true) {
+            return Ok(());
+        }
+        let place = self.place(record)?;
+        let known = self.first_versions.get(&place).cloned();
+        let shown = known.map_or_else(|| offshoot_s3::wait(object.head_or_reason()), Ok)?;
+        let differs = |head: &Head| {
+            self.sight(root, head).index == Some(record.index)
+                && stamp_of(&head.metadata) != Some(&self.stamp(root, record))
+        };
+        if shown.as_ref().is_some_and(differs) {
+            return diverged(object);
+        }
+        self.first_versions.extend(record.is_version().then_some((place, shown)));
+        Ok(())
     }
 
     fn sight(&self, root: &SinkRoot, head: &Head) -> Sight {
@@ -184,6 +210,7 @@ impl Outlet for BucketOutlet {
             )));
         }
         keeping::check_unread(root, &object.to_string())?;
+        self.compare_with_original(root, record, &object)?;
         Addition::note(root, &self.place(record)?, self.sink)?;
         wait(unlisted::check_key(root, &object, false))
     }
