@@ -1,15 +1,17 @@
 # failed-folder-keeps-credentials
 
-Status: limit
+Status: open
+Class: A
+Group: 6
+Summary: A key that one command decrypts and passes to another stays in the state of a run that hasn't succeeded, in plain text, and `offshoot shell` gives it. Decrypt and use it in one command.
 
 - **Found by** a model.
-- **How it showed.** One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The
-  key stays in the state, and `offshoot shell` gives it with no passphrase.
-- **Likely cause.** (read) crates/commands/src/attempt/remains.rs:45,136 knows only of this command's secrets.
-- **Elsewhere.** (seen) the key is also in `journal` and `finished-1` in plain text. See `state-keeps-passed-secret`.
-- **Tried.** Nothing yet.
-- **A fix to try.** leave out inputs that come from a command that had a secret. That helps only if the other two copies go
-  too. And it would empty the shell of every test whose build had a token, so it may hurt more than it helps: consider
-  letting a program mark such an output.
-- **Why it stays.** The program made the key an ordinary output, which `resume` needs, and nothing tells it from any other. Decrypt and sign in one command, as with `steps`.
-- **Test.** `checks/cases/failed-folder-keeps-credentials` checks that form.
+- **How it showed.** One command decrypts a signing key with the run's secret, and the next, which uses the key, fails. The key is in
+  `commands.failed`, `journal` and `finished-1`.
+- **Cause.** Outputs are stored as they are, also in a run that has secrets.
+- **Tried.** Nothing in code. It was filed as a limit, but a fix is possible. Encrypting the failed folders alone gains nothing.
+- **A fix to try.** A run with secrets gets a random key, which is sealed in its note of secrets (`run/src/secret_history.rs`). Encrypt
+  with it the core's records, the pieces of stored streams (`state/src/stored_stream.rs`), the notes for `--reuse`, commands'
+  checkpoints and failed folders. Two things then need a decision: `--reuse` needs the earlier run's key, and a root that has no
+  key could no longer run `finally`.
+- **Test.** `checks/open-bugs/tests/failed-folder-keeps-credentials`. The case of that name checks the form with one command.

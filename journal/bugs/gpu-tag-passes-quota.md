@@ -1,15 +1,11 @@
 # gpu-tag-passes-quota
 
-Status: open
-Part: 3
-Summary: An engine with the tag `gpu` gets one of its host's devices, but `--quota gpus:any=N` doesn't count it.
+Status: fixed
+Class: A
+Group: 6
 
 - **Found by** a model.
-- **How it showed.** An engine with the tag `gpu` gets one of its host's devices, but `--quota gpus:any=N` doesn't count it.
-- **Likely cause.** crates/fleet/src/messages.rs:162 looks only at `gpus`, while
-  crates/orchestrator/src/backend/hosts/placement.rs:45 gives a device for the tag.
-- **Elsewhere.** `Needs::has_gpus` (crates/graph/src/needs.rs:61), so such engines also lack what GPU-2 and GPU-3 promise
-  (read).
-- **Tried.** Nothing yet.
-- **A fix to try.** Count the tag as `gpus: 1` wherever it gives a device.
-- **Test.** `checks/open-bugs/tests/gpu-tag-passes-quota`, which is expected to fail.
+- **How it showed.** An engine with the tag `gpu` got one of its host's devices, but `--quota gpus:any=N` didn't count it.
+- **Cause.** Only the placement on hosts knew what the tag means.
+- **Fix.** `Needs::gpu_count` says it once, for hosts, quotas and the rules for idle GPUs.
+- **Test.** `checks/cases/gpu-tag-passes-quota`.

@@ -91,3 +91,30 @@ fn a_parked_run_keeps_its_deadline_and_its_timeout() {
     }
     service.write("go", "");
 }
+
+#[test]
+fn a_secret_in_the_needs_of_a_run_that_waits_shows_nowhere() {
+    const SECRET: &str = "q7Zr0wXk3Lm9Pd2B";
+    let service = Service::new(&["--capacity=1"]);
+    park_behind_two(&service, &mut fill(&service));
+    let files =
+        json!({ "p.flow": r#"treatment main(key: Secret, tag: String) { exec(["true"]) on engine(tags: [tag]) }"# });
+    let ids = [(); 4].map(|()| {
+        let (parameters, secrets) = (json!({ "key": "env:KEY", "tag": SECRET }), json!({ "env:KEY": SECRET }));
+        service.submit(&json!({ "program": "p.flow", "files": files, "parameters": parameters, "secrets": secrets }))
+    });
+    let report =
+        |id: &str, name| service.request(Method::GET, &format!("/v1/runs/{id}/{name}")).send().unwrap().text().unwrap();
+    for name in ["e", "f"] {
+        await_waiting(&service, &submit(&service, name, json!({})));
+    }
+    let mut shown = vec![service.text("/v1/runs")];
+    shown.extend(ids.iter().map(|id| report(id, "status")));
+    service.write("go", "");
+    for id in &ids {
+        service.expect(id, "succeeded");
+        shown.extend(["events", "stderr"].map(|name| report(id, name)));
+    }
+    assert!(shown.iter().any(|text| text.contains(r#""tags":["***"]"#)));
+    assert_eq!(shown.iter().find(|text| text.contains(SECRET)), None);
+}

@@ -89,6 +89,9 @@ impl Coordinator {
         self.watch_for_stillness();
         let may_await_engine = self.parking.called_for.is_none() && self.members.len() == 1;
         let shortfall = self.broker.shortfall().filter(|_| may_await_engine && !own.have_unsaved_work());
+        // The service would keep its needs, and show them.
+        let has_no_secret = |text: String| (self.mask)(text.clone().into()) == text;
+        let shortfall = shortfall.filter(|it| has_no_secret(it.needs.to_string()));
         let before = self.parking.still.take();
         let Some(parts) = self.idle_parts(reports, own, shortfall.is_some()) else { return true };
         let since = before.filter(|(before, _)| *before == parts).map_or(self.now, |(_, since)| since);
