@@ -2,9 +2,11 @@
 
 use crate::store::Store;
 use offshoot_state::error::Result;
+use offshoot_state::folder::LOCK;
 use offshoot_state::journal::{self, Entry};
-use offshoot_state::seal::{MISSING, Seal, Sealer, is_a_copy, is_a_copy_of_unfinished};
+use offshoot_state::seal::{MISSING, Seal, Sealer, is_a_copy};
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 impl Store {
     /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
@@ -57,12 +59,17 @@ impl Store {
     }
 }
 
-/// Whether a local state is certain to be a copy. A root may be at work on it.
+/// Whether a local state's lock was born after its own last change, or after its run, as only a copy's is. Earlier releases sealed
+/// few states.
 pub fn is_copied_state(dir: &Path) -> bool {
-    let seal = || journal::read_if_begun(dir, |_| {}).ok()??.1.seal;
-    let Some(first) = seal() else { return false };
-    // A root journals the next before it removes that one.
-    is_a_copy_of_unfinished(dir, Some(first)) == Ok(true) && seal().map(Seal::number) == Some(first.number())
+    /// How far the clock of a network disk may be ahead of the root's.
+    const DISK_CLOCK_LEAD: Duration = Duration::from_secs(1);
+    let is_younger = || {
+        let (lock, (header, _)) = (dir.join(LOCK).metadata().ok()?, journal::read_if_begun(dir, |_| {}).ok()??);
+        let began = UNIX_EPOCH + Duration::from_nanos(header.created_ns.try_into().ok()?);
+        Some(lock.created().ok()? > lock.modified().ok()?.min(began + DISK_CLOCK_LEAD))
+    };
+    is_younger() == Some(true)
 }
 
 #[cfg(test)]

@@ -111,7 +111,7 @@ fn a_copied_data_folder_gives_what_is_finished_and_never_writes_in_the_original(
     assert_eq!((&*second.read("got/dist/a"), first.run_path(&id, "work/second").exists()), ("first", false));
 
     first.shell(&format!("rm -r .offshoot; ln -s '{}' .offshoot", second.path(".offshoot").display()));
-    second.command(&["submit", "--resume", &id, "--download", "again"], 0);
+    second.command(&["submit", "--resume", &id, "--again=write", "--download", "again"], 0);
     assert_eq!(second.shell("find again -type f | sort"), "again/dist/a\nagain/second\n");
 }
 

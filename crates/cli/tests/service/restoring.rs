@@ -35,7 +35,7 @@ fn a_run_that_has_read_its_upload_is_resumed_after_a_restore() {
             .success()
     );
     service.start(&[]);
-    assert_eq!(service.command(&["submit", "--resume", id_in(&said), "--wait"], 0).0, "hello");
+    assert_eq!(service.command(&["submit", "--resume", id_in(&said), "--again=stdout", "--wait"], 0).0, "hello");
 }
 
 #[test]

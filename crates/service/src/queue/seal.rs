@@ -137,7 +137,8 @@ fn unsealed_copy_time(db: &dyn Db, data: &Path) -> Result<Option<f64>> {
         fs::read_to_string(&file)
             .is_ok_and(|noted| noted.ends_with('\n') && noted != OUTDATED && identity(&file).ok() != Some(noted))
     };
-    let open = db.column::<String>("SELECT id FROM runs WHERE finished_at IS NULL AND NOT may_have_begun", &[])?;
+    // Outside a group, a state's own seal holds back what must not be repeated.
+    let open = db.column::<String>("SELECT id FROM runs WHERE finished_at IS NULL AND group_name IS NOT NULL", &[])?;
     let has_copied_state = |id: &String| offshoot_storage::is_copied_state(&RunFolder::in_service(data, id).local_state);
     if files_in(data, RUNS_FOLDER).any(differs) || open.iter().any(has_copied_state) {
         return Ok(Some(f64::MAX));
