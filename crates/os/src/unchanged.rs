@@ -19,22 +19,33 @@ pub fn dates_every_change(path: &Path) -> bool {
 
 /// Whether it is certain that no process has this file open or mapped for writing. One that has can change it and move no
 /// time, since a write is dated as it begins. Only the file's owner and root can be certain.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn has_no_writer(path: &Path) -> bool {
+    has_writer(path) == Some(false)
+}
+
+/// The same question, with `None` where the system doesn't tell.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn has_writer(path: &Path) -> Option<bool> {
     #[cfg(target_os = "linux")]
     {
         use rustix::fs::{Mode, OFlags};
         use std::os::fd::AsRawFd;
         const F_SETSIG: libc::c_int = 10;
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let Ok(file) = rustix::fs::open(path, flags, Mode::empty()) else { return false };
+        let file = rustix::fs::open(path, flags, Mode::empty()).ok()?;
         // A writer that comes during the lease sends a signal. SIGIO would end this process, and SIGURG is ignored.
         let calls = [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK), (libc::F_SETLEASE, libc::F_UNLCK)];
         // SAFETY: the descriptor is open, and each call takes a number.
-        calls.into_iter().all(|(call, number)| unsafe { libc::fcntl(file.as_raw_fd(), call, number) } == 0)
+        if calls.into_iter().all(|(call, number)| unsafe { libc::fcntl(file.as_raw_fd(), call, number) } == 0) {
+            return Some(false);
+        }
+        // A network's file system gives the same answer when its server has granted no lease.
+        let is_refused = std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock;
+        let remote = [libc::NFS_SUPER_MAGIC as u32, 0xff53_4d42, 0xfe53_4d42];
+        (is_refused && !remote.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32))).then_some(true)
     }
     #[cfg(not(target_os = "linux"))]
-    false
+    None
 }
 
 /// This process's user id. On Windows each user has a temporary folder of their own, and it is 0.

@@ -61,6 +61,8 @@ pub struct Checkout {
     is_doubtful: bool,
     /// Tells whether the content that was written has reached the disk. It runs beside the command.
     syncing: Option<JoinHandle<bool>>,
+    /// On the files of a read-only tree, where the system allows it.
+    watch: Option<offshoot_os::supervise::WriteWatch>,
 }
 
 impl Checkout {
@@ -134,6 +136,7 @@ impl Checkout {
             membership,
             is_doubtful,
             syncing: needs_sync.then(sync).transpose()?,
+            watch: None,
         })
     }
 

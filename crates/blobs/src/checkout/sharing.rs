@@ -5,12 +5,13 @@ use crate::entry::{Entry, Kind};
 use crate::parallel;
 use crate::stamps::{Stamp, Stamps};
 use offshoot_filetree::hard_link;
+use offshoot_os::supervise::WriteWatch;
 use offshoot_os::{FileIdentity, file_identity, file_mode, path_from_bytes, set_file_mode, set_modified};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const OUTLINES: &str = "outlines";
-/// It is there only on a disk that isn't known to date every write.
+/// It is there unless the files are watched, on a disk that is known to date every write.
 const CONTENTS: &str = "contents";
 
 type Look = fn(&Path) -> io::Result<Stamp>;
@@ -22,9 +23,16 @@ fn outline(link: &Path) -> io::Result<Stamp> {
 }
 
 impl Checkout {
-    pub(super) fn note_outlines(&self) -> io::Result<()> {
+    pub(super) fn note_outlines(&mut self) -> io::Result<()> {
         self.note(OUTLINES, outline)?;
-        if offshoot_os::dates_every_change(&self.place) { Ok(()) } else { self.note(CONTENTS, Stamp::of_content) }
+        self.watch = self.watch_files().ok();
+        let sees_every_write = self.watch.is_some() && offshoot_os::dates_every_change(&self.place);
+        if sees_every_write { Ok(()) } else { self.note(CONTENTS, Stamp::of_content) }
+    }
+
+    fn watch_files(&self) -> io::Result<WriteWatch> {
+        let watch = WriteWatch::new()?;
+        self.tree.for_each(|entry| self.tree.link_of(entry).map_or(Ok(()), |link| watch.add(&link))).map(|()| watch)
     }
 
     fn note(&self, list: &str, outline: Look) -> io::Result<()> {
@@ -41,21 +49,32 @@ impl Checkout {
         parallel::in_order(parallel::cores(), self.tree.pages(), note_page, Ok)
     }
 
-    /// The first file whose size, time or mode has changed, under any of its names. If it `reads`, content is
+    /// The first file that has been written, or has another time or mode, under any of its names. If it `reads`, content is
     /// compared where times may miss a write.
     pub fn find_changed(&self, reads: bool) -> io::Result<Option<PathBuf>> {
-        match self.compare(OUTLINES, outline)? {
-            None if reads && self.place.join(CONTENTS).exists() => self.compare(CONTENTS, Stamp::of_content),
-            changed => Ok(changed),
+        let mut changed = self.compare(OUTLINES, |link, then| Ok(outline(link)? != then))?;
+        // This comes second, since a write is reported after it is dated.
+        if let (None, Some(watch)) = (&changed, &self.watch)
+            && watch.has_heard()?
+        {
+            changed = self.compare(OUTLINES, |link, _| watch.has_heard_of(link))?;
         }
+        if changed.is_none() && reads && self.place.join(CONTENTS).exists() {
+            changed = self.compare(CONTENTS, |link, then| Ok(Stamp::of_content(link)? != then))?;
+        }
+        Ok(changed)
     }
 
-    fn compare(&self, list: &str, outline: Look) -> io::Result<Option<PathBuf>> {
+    fn compare(
+        &self,
+        list: &str,
+        differs: impl Fn(&Path, Stamp) -> io::Result<bool> + Sync,
+    ) -> io::Result<Option<PathBuf>> {
         let (outlines, mut changed) = (Stamps::open(&self.place.join(list))?, None);
         let search_page = |page| {
             let page = self.tree.listing.page(page)?;
             for (entry, then) in page.entries.iter().zip(outlines.of(&page)?) {
-                if self.tree.link_of(entry).map(|link| outline(&link)).transpose()?.is_some_and(|now| now != then) {
+                if self.tree.link_of(entry).map_or(Ok(false), |link| differs(&link, then))? {
                     return Ok(Some(path_from_bytes(&entry.path)));
                 }
             }

@@ -81,6 +81,7 @@ impl Attempt {
         }
         let container = Box::pin(self.new_container(folder, Some(&image.reference))).await?;
         lock(&folder.service_containers).push(container.clone());
+        lock(&self.services_additions).push(container.additions.clone());
         Ok(Site { container: Some(container), image: Some(image), is_apart: true })
     }
 

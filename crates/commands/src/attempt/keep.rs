@@ -110,6 +110,7 @@ impl Keep {
         if !is_read || spec.keep.is_empty() && spec.keep_optional.is_empty() {
             return matched;
         }
+        attempt.check_inputs_early(true).await?;
         let reader = TreeReader::new(all.walk(work, None), spec.kept_form, attempt.origin);
         // What a failed command has left is given as it is.
         let links = result.is_ok().then(|| LinkCheck::new(attempt, &site, [all, emitted.clone()]));

@@ -5,10 +5,11 @@ use super::folder::Folder;
 use super::image::Site;
 use super::input::{Input, Unread};
 use super::output::{Outlet, Output};
+use super::output_pipes::OutputPipe;
 use super::services::{PROBE, SERVICE};
 use super::timeout::Timer;
 use super::{Attempt, KILLED, Step, failure, trouble};
-use super::{checkpoint, emit, output_pipes};
+use super::{checkpoint, emit};
 use crate::container::cdi::DEVICES_VARIABLE;
 use crate::guard::{Awaited, Launch, Process};
 use crate::script;
@@ -63,9 +64,8 @@ pub struct Launched {
     pub is_brief: bool,
     /// `stdin` if it is given, and then the named pipes.
     pub inputs: Vec<Input>,
-    /// `stdout`, `stderr`, and then the `output_pipes`, which have these identities.
+    /// `stdout` and `stderr`.
     pub outputs: Vec<Output>,
-    pub output_pipes: Vec<u64>,
     pub timer: Timer,
 }
 
@@ -104,14 +104,21 @@ pub fn prepare(spec: &CommandSpec) -> Result<Vec<Vec<Bytes>>, String> {
     }
 }
 
-pub async fn launch(attempt: &Attempt, folder: &Folder, step: usize, argv: &[Bytes]) -> Step<Launched> {
-    launch_at(attempt, folder, &Site::of_command(attempt, folder), step, argv).await
+pub async fn launch(
+    attempt: &Attempt,
+    folder: &Folder,
+    written: &[OutputPipe],
+    step: usize,
+    argv: &[Bytes],
+) -> Step<Launched> {
+    launch_at(attempt, folder, &Site::of_command(attempt, folder), written, step, argv).await
 }
 
 pub async fn launch_at(
     attempt: &Attempt,
     folder: &Folder,
     site: &Site<'_>,
+    written: &[OutputPipe],
     step: usize,
     argv: &[Bytes],
 ) -> Step<Launched> {
@@ -136,7 +143,7 @@ pub async fn launch_at(
     let _turn = if is_brief { brief_turn } else { attempt.guard.turn_to_start().await };
     let mut shortage = Shortage::new(&attempt.resources.activity);
     while !attempt.abandoned.initialized() {
-        match try_launch(attempt, (folder, site), (step, argv), is_brief).await? {
+        match try_launch(attempt, (folder, site), written, (step, argv), is_brief).await? {
             Ok(launched) => return Ok(launched),
             Err(error) if is_shortage(&error) => {
                 if !matches!(step, SERVICE | PROBE) {
@@ -167,8 +174,7 @@ pub async fn launch_at(
 
 /// Whoever opened a named pipe that has no writer any more would wait for ever.
 pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
-    let names: Vec<_> =
-        attempt.spec.pipes.iter().chain(&attempt.spec.output_pipes).map(|name| folder.work().join(name)).collect();
+    let names: Vec<_> = attempt.spec.pipes.iter().map(|name| folder.work().join(name)).collect();
     attempt.resources.on_disk(move || names.iter().for_each(|name| NamedPipe::remove(name))).await;
 }
 
@@ -176,6 +182,7 @@ pub async fn remove_pipes(attempt: &Attempt, folder: &Folder) {
 async fn try_launch(
     attempt: &Attempt,
     (folder, site): (&Folder, &Site<'_>),
+    written: &[OutputPipe],
     (step, argv): (usize, &[Bytes]),
     is_brief: bool,
 ) -> Step<io::Result<Launched>> {
@@ -188,14 +195,6 @@ async fn try_launch(
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
-    let written = match step {
-        SERVICE | PROBE => Vec::new(),
-        _ => match output_pipes::make(attempt, folder).await? {
-            Ok(written) => written,
-            Err(shortage) => return Ok(Err(shortage)),
-        },
-    };
-    let output_pipes = Vec::from_iter(written.iter().map(|(_, end)| end.identity()));
     let mut timer = Timer::new(attempt.is_sandboxed());
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device =
@@ -203,12 +202,13 @@ async fn try_launch(
     let launch = Launch {
         has_mount_device: mount_device.is_some(),
         is_brief,
-        output_pipes: output_pipes.clone(),
+        output_pipes: written.iter().filter(|it| it.is_read).map(|it| (it.end.identity(), it.name.clone())).collect(),
         ..describe(attempt, step, argv, folder, site)
     };
     let pipes = Pipes::new(attempt, step, named, &mut timer).and_then(|mut pipes| {
-        for (number, (pipe, end)) in written.into_iter().enumerate() {
-            pipes.add_output(Outlet::Pipe(number), (pipe, end), false, step, &mut timer);
+        for pipe in written {
+            timer.watch_output(&pipe.reader);
+            pipes.ends.push(pipe.end.try_clone()?);
         }
         pipes.ends.extend(mount_device.transpose()?);
         Ok(pipes)
@@ -221,15 +221,7 @@ async fn try_launch(
     let process = Arc::new(attempt.guard.launch(launch, ends));
     let started = process.started().await?.inspect(|&pid| attempt.meter().follow(pid));
     started.iter().for_each(|_| attempt.checkpointing.follow(&mut outputs, spec.read));
-    Ok(started.map(|pid| Launched {
-        process,
-        pid,
-        is_brief,
-        inputs,
-        outputs,
-        output_pipes,
-        timer: timer.for_process(pid),
-    }))
+    Ok(started.map(|pid| Launched { process, pid, is_brief, inputs, outputs, timer: timer.for_process(pid) }))
 }
 
 struct Pipes {

@@ -3,13 +3,15 @@
 use super::Attempt;
 use super::folder::Folder;
 use super::given::Given;
-use crate::container::{Additions, Container, HOPS_MAX, resolve};
+use crate::container::{ATTEMPT_FOLDER, Additions, Container, HOPS_MAX, resolve};
 use offshoot_filetree::Glob;
 use offshoot_graph::FileHeader;
 use offshoot_os::{path_bytes, path_from_bytes};
+use std::collections::HashMap;
+use std::fs::Metadata;
 use std::io;
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// A folder from which files are collected.
 #[derive(Clone)]
@@ -38,6 +40,9 @@ pub struct LinkCheck {
     given: Given,
     /// If it has a container.
     additions: Option<Arc<Additions>>,
+    services_additions: Vec<Arc<Additions>>,
+    /// Whether these folders hold only inputs. Many links may lead to one.
+    input_folders: Mutex<HashMap<PathBuf, bool>>,
 }
 
 impl LinkCheck {
@@ -47,6 +52,8 @@ impl LinkCheck {
             globs,
             given: attempt.given(),
             additions: crate::runner::lock(&attempt.additions).clone(),
+            services_additions: crate::runner::lock(&attempt.services_additions).clone(),
+            input_folders: Mutex::default(),
         })
     }
 
@@ -78,7 +85,7 @@ impl LinkCheck {
             let roots = [seen_at.parent().map(PathBuf::from), around.canonicalize().ok()];
             return match roots.iter().flatten().find_map(|root| way.strip_prefix(root).ok()) {
                 Some(rest) => self.is_lost_from_above(rest, hops_left),
-                None => self.additions.as_ref().is_some_and(|it| it.include(way)),
+                None => self.additions.as_ref().is_some_and(|it| it.include(way)) || self.is_of_service(way),
             };
         }
         let (mut at, mut parts) = (PathBuf::new(), way.components());
@@ -94,6 +101,14 @@ impl LinkCheck {
             }
         }
         !at.as_os_str().is_empty() && self.is_dropped(&at)
+    }
+
+    /// Its path for the attempt's folder means nothing afterwards, unless that is the command's too.
+    fn is_of_service(&self, way: &Path) -> bool {
+        let around = &self.site.around;
+        let is_in_folder =
+            || way.strip_prefix(ATTEMPT_FOLDER).is_ok_and(|it| around.join(it).symlink_metadata().is_ok());
+        self.services_additions.iter().any(|it| it.include(way) || is_in_folder())
     }
 
     fn is_lost_from_above(&self, way: &Path, hops_left: usize) -> bool {
@@ -131,6 +146,29 @@ impl LinkCheck {
         };
         let is_kept = |glob: &Glob| glob.matches_as(&name, metadata.is_dir()) || metadata.is_dir() && gives_part(glob);
         let could_travel = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
-        could_travel && !self.given.includes_contents(path, &metadata) && !self.globs.iter().any(is_kept)
+        could_travel && !self.globs.iter().any(is_kept) && !self.is_input(path, &metadata)
+    }
+
+    /// A folder is one only if all below it is.
+    fn is_input(&self, path: &Path, metadata: &Metadata) -> bool {
+        let holds_only_inputs = || {
+            let mut unlisted = vec![path.to_owned()];
+            while let Some(folder) = unlisted.pop() {
+                for entry in self.site.work.join(&folder).read_dir()? {
+                    let (path, metadata) = entry.and_then(|it| Ok((folder.join(it.file_name()), it.metadata()?)))?;
+                    let could_travel = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
+                    if could_travel && !self.given.includes_contents(&path, &metadata) {
+                        return Ok(false);
+                    }
+                    unlisted.extend(metadata.is_dir().then_some(path));
+                }
+            }
+            io::Result::Ok(true)
+        };
+        self.given.includes_contents(path, metadata)
+            && (!metadata.is_dir()
+                || *crate::runner::lock(&self.input_folders)
+                    .entry(path.to_owned())
+                    .or_insert_with(|| holds_only_inputs().unwrap_or(false)))
     }
 }

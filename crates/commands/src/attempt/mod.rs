@@ -130,6 +130,8 @@ pub struct Attempt {
     muted: SetOnce<()>,
     /// For each step: its whole tree is gone, so its pipes hold all that they ever will. It says whether the step passed.
     exited: Vec<SetOnce<bool>>,
+    /// The same for all of its steps and services.
+    all_exited: SetOnce<bool>,
     /// Some step has ended with a status other than 0, even if that was accepted.
     is_flawed: SetOnce<()>,
     /// A step without a `when` has given 0, as have all since, so no earlier one excuses a missing file.
@@ -147,6 +149,8 @@ pub struct Attempt {
     given: OnceLock<given::Given>,
     /// Those of its container, or of its worker's.
     additions: std::sync::Mutex<Option<Arc<crate::container::Additions>>>,
+    /// Those of its services that have images of their own.
+    services_additions: std::sync::Mutex<Vec<Arc<crate::container::Additions>>>,
     /// Its whole `stdin`, while that passes from a step which has read none of it to the next.
     unread_stdin: std::sync::Mutex<Option<Box<Feeds>>>,
     /// How often the guard had been signalled before its start, if a later signal voids its output.
@@ -253,6 +257,7 @@ impl Attempt {
             killed,
             abandoned,
             exited,
+            all_exited: SetOnce::new(),
             is_flawed,
             has_finished_work: false.into(),
             has_cut_service,
@@ -267,6 +272,7 @@ impl Attempt {
             stop_signals: OnceLock::new(),
             given: OnceLock::new(),
             additions: Default::default(),
+            services_additions: Default::default(),
             unread_stdin: Default::default(),
             muted: SetOnce::new(),
             failed_step: OnceLock::new(),

@@ -90,7 +90,7 @@ impl Output {
             let may_pause = !std::mem::take(&mut has_paused) && matches!(&record, Record::All(mask) if mask.is_open());
             tokio::select! {
                 biased;
-                _ = attempt.exited[self.step].wait() => break,
+                _ = attempt.end_of(self.step).wait() => break,
                 readable = self.pipe.readable() => if !readable? { break },
                 () = async { Box::pin(tokio::time::sleep(WRAP_PATIENCE)).await }, if may_pause => {
                     if let Record::All(mask) = &mut record {
@@ -115,9 +115,9 @@ impl Output {
             left = left.saturating_sub(self.carry_some(attempt, reads, &mut record, &mut pace).await?.bytes);
         }
         let rest = match record {
-            Record::All(mut mask) if mask.is_open() && *attempt.exited[self.step].wait().await => mask.finish(),
+            Record::All(mut mask) if mask.is_open() && *attempt.end_of(self.step).wait().await => mask.finish(),
             Record::All(mut mask) => mask.flush(),
-            Record::Last(_) if *attempt.exited[self.step].wait().await => Bytes::new(),
+            Record::Last(_) if *attempt.end_of(self.step).wait().await => Bytes::new(),
             // It hasn't failed, and all that it printed is saved.
             Record::Last(_) if attempt.spec.live && attempt.interrupted.initialized() => Bytes::new(),
             Record::Last(tail) => {
@@ -178,7 +178,7 @@ impl Output {
         let data = match &self.transcript {
             Some(transcript) => Box::pin(transcript.take(&attempt.resources, bytes_max)).await?,
             None if request.is_some() && !self.logged => {
-                pace.read(&self.pipe, bytes_max, attempt.exited[self.step].wait()).await?.into()
+                pace.read(&self.pipe, bytes_max, attempt.end_of(self.step).wait()).await?.into()
             }
             None => self.pipe.read(bytes_max)?.into(),
         };
@@ -212,7 +212,7 @@ impl Output {
         while let Some(mut chunk) = gathering.next().await? {
             while !chunk.is_empty() {
                 let request = self.next_request(attempt, reads).await;
-                gathering.set_chunk_bytes(request.filter(|_| !attempt.exited[self.step].initialized()).unwrap_or(0));
+                gathering.set_chunk_bytes(request.filter(|_| !attempt.end_of(self.step).initialized()).unwrap_or(0));
                 let data = chunk.split_to(chunk.len().min(request.unwrap_or(usize::MAX)));
                 tail.add(&attempt.resources, &data).await;
                 if request.is_some() && self.may_give(attempt).await {

@@ -10,10 +10,11 @@ use crate::mask::Mask;
 use crate::runner::lock;
 use crate::script::{self, Author};
 use bytes::Bytes;
-use offshoot_filetree::{Found, Glob};
+use offshoot_filetree::Glob;
 use offshoot_graph::{CommandOutcome, CommandOutput, Service};
 use offshoot_os::file_identity;
 use offshoot_os::supervise::{PipeReader, ServiceSign};
+use std::fs::Metadata;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::SetOnce;
@@ -73,7 +74,7 @@ impl Services {
     pub async fn stop(self, attempt: &Attempt, folder: &Folder) -> Step<()> {
         let is_moot = self.0.is_empty() || attempt.abandoned.initialized();
         let mut result = if is_moot { Ok(()) } else { check_substitutions(attempt, folder).await };
-        let gives_files = !is_moot && attempt.spec.read[CommandOutput::Files as usize];
+        let gives_files = !is_moot && may_write_results(attempt);
         for (signals, watch) in self.0.into_iter().rev() {
             let stopped_at = if gives_files { attempt.next_tick(folder).await } else { Ok(0) };
             signals.unwanted.set(()).ok();
@@ -91,14 +92,26 @@ impl Services {
     }
 }
 
+fn may_write_results(attempt: &Attempt) -> bool {
+    attempt.spec.read[CommandOutput::Files as usize] || attempt.spec.pipes_read.contains(&true)
+}
+
 /// Many servers answer SIGTERM with some odd status. That counts only if a file which is given has changed meanwhile.
 async fn refuse_late_files(attempt: &Attempt, folder: &Folder, stopped_at: i64, flaw: &str) -> Step<()> {
     let (spec, work) = (&attempt.spec, folder.work());
     let glob = Glob::kept_by_any([&spec.keep, &spec.keep_optional, &spec.emit]).map_err(CommandOutcome::Failed)?;
-    let is_late = move |it: &Found| it.metadata.is_file() && file_identity(&it.metadata).modified_ns >= stopped_at;
-    let late = attempt.resources.on_disk(move || glob.walk(work, None).flatten().find(is_late)).await;
-    late.map_or(Ok(()), |file| {
-        let file = String::from_utf8_lossy(&file.path);
+    let glob = Some(glob).filter(|_| spec.read[CommandOutput::Files as usize]);
+    let pipes = spec.output_pipes.iter().zip(&spec.pipes_read).filter(|(_, is_read)| **is_read);
+    let pipes = Vec::from_iter(pipes.map(|(name, _)| name.clone()));
+    let is_late = move |metadata: &Metadata| file_identity(metadata).modified_ns >= stopped_at;
+    let find_late = move || {
+        let pipe = pipes.into_iter().find(|name| work.join(name).symlink_metadata().is_ok_and(|it| is_late(&it)));
+        pipe.or_else(|| {
+            let file = glob?.walk(work, None).flatten().find(|it| it.metadata.is_file() && is_late(&it.metadata))?;
+            Some(String::from_utf8_lossy(&file.path).into())
+        })
+    };
+    attempt.resources.on_disk(find_late).await.map_or(Ok(()), |file| {
         Err(CommandOutcome::Failed(format!(
             "{flaw}, so `{file}`, which was written meanwhile, may be cut off. Have it end with 0, or don't keep that file"
         )))
@@ -134,7 +147,7 @@ async fn start(
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));
     }
-    launch_at(attempt, folder, site, step, &argv).await.map_err(|outcome| match outcome {
+    launch_at(attempt, folder, site, &[], step, &argv).await.map_err(|outcome| match outcome {
         CommandOutcome::Failed(why) => failed(&why),
         other => other,
     })
@@ -187,7 +200,7 @@ async fn killed(attempt: &Attempt, name: &str) -> Step<()> {
     let why =
         format!("its service `{name}` was still running {:?} after SIGTERM, and was killed", attempt.resources.grace);
     attempt.has_cut_service.set(()).ok();
-    if attempt.spec.read[CommandOutput::Files as usize] {
+    if may_write_results(attempt) {
         return Err(CommandOutcome::Failed(format!(
             "{why}, so its files may be cut off. Have it end, or raise --grace"
         )));

@@ -6,8 +6,9 @@
 use super::folder::Folder;
 use super::{Attempt, Feed, Feeds, KILLED, Step, failure, records, snapshot, trouble};
 use offshoot_blobs::hash_of_file;
-use offshoot_filetree::{TreeWriter, hard_link};
+use offshoot_filetree::{Glob, TreeWriter, hard_link};
 use offshoot_graph::CommandOutcome;
+use offshoot_os::supervise::WriteWatch;
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes, set_file_mode, set_modified};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Metadata};
@@ -41,6 +42,7 @@ pub struct Listed {
     root: PathBuf,
     /// A file of its entries by their relative paths, with each folder before what is in it.
     list: PathBuf,
+    watch: Option<WriteWatch>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,7 +51,7 @@ enum Entry {
     Folder(u32, i64),
     /// With its target and time.
     Link(Vec<u8>, i64),
-    /// With the hash of its content, on a disk that isn't known to date every write.
+    /// With the hash of its content, unless it is watched on a disk that is known to date every write.
     File(Outline, Option<[u8; 32]>),
 }
 
@@ -74,6 +76,7 @@ pub async fn keep_tree(attempt: Arc<Attempt>, feeds: Feeds, maker: TreeMaker) {
         tree.keep(&resources).await;
         tree.clone().clear_up(&resources).await;
     }
+    resources.on_disk(move || drop((maker, made))).await;
     if let Ok(folder) = folder {
         resources.remove(folder.root).await;
     }
@@ -124,8 +127,16 @@ pub async fn link(attempt: &Attempt, shared: &mut SharedTree, feeds: Option<Feed
 impl Listed {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
+        let watch = WriteWatch::new().and_then(|watch| {
+            for found in Glob::confined(["**"]).expect("it is a glob").walk(&root, None) {
+                found.and_then(|it| if it.metadata.is_file() { watch.add(&it.on_disk) } else { Ok(()) })?;
+            }
+            Ok(watch)
+        });
+        let watch = watch.ok();
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
-        let needs_hashes = !offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
+        let needs_hashes =
+            watch.is_none() || !offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
         let mut entries = BufWriter::new(File::create(&list)?);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(root.join(&folder))? {
@@ -151,7 +162,7 @@ impl Listed {
         if has_new_file {
             std::thread::sleep(CLOCK_TICK);
         }
-        entries.flush().map(|()| Self { root, list })
+        entries.flush().map(|()| Self { root, list, watch })
     }
 
     fn for_each(&self, mut visit: impl FnMut(&Path, Entry) -> io::Result<()>) -> io::Result<()> {
@@ -179,11 +190,24 @@ impl Listed {
     }
 
     fn find_changed(&self, reads: bool) -> io::Result<Option<PathBuf>> {
+        let changed = self.find_file(|file, sealed, hash| {
+            Ok(outline(&fs::metadata(file)?) != sealed || reads && hash.is_some() && hash != Some(hash_of_file(file)?))
+        })?;
+        // This comes last, since a write is reported after it is dated.
+        match &self.watch {
+            Some(watch) if changed.is_none() && watch.has_heard()? => self.find_file(|it, _, _| watch.has_heard_of(it)),
+            _ => Ok(changed),
+        }
+    }
+
+    fn find_file(
+        &self,
+        is_changed: impl Fn(&Path, Outline, Option<[u8; 32]>) -> io::Result<bool>,
+    ) -> io::Result<Option<PathBuf>> {
         let mut changed = None;
         let looked = self.for_each(|path, entry| {
             if let Entry::File(sealed, hash) = entry
-                && (outline(&fs::metadata(self.root.join(path))?) != sealed
-                    || reads && hash.is_some() && hash != Some(hash_of_file(&self.root.join(path))?))
+                && is_changed(&self.root.join(path), sealed, hash)?
             {
                 changed.get_or_insert(path.to_owned());
             }

@@ -4,7 +4,7 @@ use super::brevity::Trial;
 use super::folder::Folder;
 use super::launch::{Launched, launch, remove_pipes};
 use super::output::Output;
-use super::output_pipes::check_not_replaced;
+use super::output_pipes::{self, OutputPipe};
 use super::services::Services;
 use super::timeout::Timer;
 use super::{Attempt, Feeds, Reads, Step};
@@ -16,8 +16,11 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 use tokio::task::JoinSet;
+
+/// In the place of a step's number, for an output that outlasts the steps and the services.
+pub const ALL_STEPS: usize = usize::MAX - 2;
 
 /// They may still carry what a step has left in its pipes.
 #[derive(Default)]
@@ -63,24 +66,43 @@ impl Attempt {
         reads: &[Arc<Mutex<Reads>>],
     ) -> (Step<i64>, PipeTasks) {
         let (mut services, mut tasks) = (Services::default(), PipeTasks::default());
+        let mut piping = JoinSet::new();
         let run = async {
+            let pipes = Box::pin(output_pipes::make(self, folder)).await?;
+            for (output, reads) in output_pipes::outputs(&pipes).zip(&reads[2..]) {
+                piping.spawn(output.run(self.clone(), reads.clone()));
+            }
             let ran = async {
                 services.start(self, folder).await?;
-                self.run_steps(folder, argvs, feeds, reads, &mut tasks).await
+                self.run_steps((folder, &pipes), argvs, feeds, reads, &mut tasks).await
             };
             match (ran.await, services.stop(self, folder).await) {
+                (Ok(status), Ok(())) if !pipes.is_empty() && !self.abandoned.initialized() => {
+                    Box::pin(output_pipes::close(self, folder, pipes)).await.map(|()| status)
+                }
                 (result, Ok(())) => result,
                 (_, Err(outcome)) => Err(outcome),
             }
         };
         let result = self.watch_disk(folder, Box::pin(run)).await;
         let result = Box::pin(self.end_container(folder)).await.and(result);
-        (if result.is_ok() { result } else { self.blame_disk(folder, result).await }, tasks)
+        let result = if result.is_ok() { result } else { self.blame_disk(folder, result).await };
+        if !piping.is_empty() {
+            self.abandon_if_unwanted(&result);
+            _ = self.all_exited.set(result.is_ok());
+            tasks.unbegun.push(Box::pin(async { piping.join_all().await.into_iter().collect() }));
+        }
+        (result, tasks)
+    }
+
+    /// It is set once nothing is left that could write to the outputs of this step, or of [`ALL_STEPS`].
+    pub(super) fn end_of(&self, step: usize) -> &SetOnce<bool> {
+        if step == ALL_STEPS { &self.all_exited } else { &self.exited[step] }
     }
 
     async fn run_steps(
         self: &Arc<Self>,
-        folder: &Folder,
+        (folder, pipes): (&Folder, &[OutputPipe]),
         argvs: &[Vec<Bytes>],
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>],
@@ -114,7 +136,7 @@ impl Attempt {
             let feeds = if step == self.spec.fed_step() { std::mem::take(&mut feeds) } else { Vec::new() };
             let result = match self.spec.reason_to_skip(step, standing) {
                 Some(why) => Ok(self.skip_step(why, feeds).await),
-                None => self.run_step(folder, (step, argv), feeds, reads, tasks).await,
+                None => self.run_step((folder, pipes), (step, argv), feeds, reads, tasks).await,
             };
             status = match result {
                 Ok(status) => status,
@@ -152,7 +174,7 @@ impl Attempt {
 
     async fn run_step(
         self: &Arc<Self>,
-        folder: &Folder,
+        (folder, pipes): (&Folder, &[OutputPipe]),
         (step, argv): (usize, &[Bytes]),
         feeds: Vec<Feeds>,
         reads: &[Arc<Mutex<Reads>>],
@@ -161,8 +183,8 @@ impl Attempt {
         let is_dated = self.spec.check.is_none() && self.spec.emit_when.is_some() && !self.spec.later_steps.is_empty();
         let began = if is_dated { Some(Box::pin(self.next_tick(folder)).await?) } else { None };
         let trial = Trial::begin();
-        let Launched { process, is_brief, inputs, mut outputs, output_pipes, timer, .. } =
-            match launch(self, folder, step, argv).await {
+        let Launched { process, is_brief, inputs, mut outputs, timer, .. } =
+            match launch(self, folder, pipes, step, argv).await {
                 Err(super::KILLED) if self.abandoned.initialized() => return Ok(0),
                 launched => launched?,
             };
@@ -182,8 +204,8 @@ impl Attempt {
         }
         let result = if let Poll::Ready(result) = early { result } else { verdict.await };
         let result = match result {
-            Ok(status) if !output_pipes.is_empty() && !self.abandoned.initialized() => {
-                Box::pin(check_not_replaced(self, folder, &output_pipes)).await.map(|()| status)
+            Ok(status) if step < self.spec.later_steps.len() && !self.abandoned.initialized() => {
+                Box::pin(output_pipes::check_not_replaced(self, folder, pipes)).await.map(|()| status)
             }
             result => result,
         };

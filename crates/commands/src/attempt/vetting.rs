@@ -1,11 +1,16 @@
-//! Keeps back what an attempt gives after it has met a limit or a shutdown, if that could be used before its outcome is known.
+//! A result is whole only when nothing can still write it, and its inputs were what it was given.
+//!
+//! The guard answers the first for the attempt's own processes, and an attempt's outcome for all of it. This asks the same of
+//! a writer that outlives the attempt, and of what could be used before the outcome is known.
 
 use super::disk::lack_of_room;
-use super::{Attempt, Step};
+use super::steps::ALL_STEPS;
+use super::{Attempt, KILLED, Step, failure};
 use offshoot_graph::CommandOutcome;
 use offshoot_os::supervise::PipeReader;
+use std::io;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
 
 /// How often a pipe whose output waits is looked at.
@@ -30,11 +35,7 @@ impl Attempt {
     /// Asked between taking output and passing it on. It must not be what a shell made of a child that the kernel had killed,
     /// or what a program printed on a shutdown's signal. Only a `live` command's last words are wanted.
     pub(super) async fn may_give_output(&self) -> Step<()> {
-        // That of an unchecked command counts even if it is stopped.
-        if let Some(shared) =
-            self.shared.get().filter(|_| self.spec.repeatable || self.spec.live || self.spec.check.is_none())
-            && let Err(outcome) = Box::pin(shared.check(self, false)).await
-        {
+        if let Err(outcome) = self.check_inputs_early(false).await {
             _ = (self.voided.set(outcome), self.abandoned.set(()));
         }
         if (self.is_trusted_early() || self.spec.live)
@@ -47,6 +48,41 @@ impl Attempt {
             _ = self.voided.set(CommandOutcome::Lost);
         }
         self.voided.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// With `reads`, it compares content where nothing else tells of every write.
+    pub(super) async fn check_inputs(&self, reads: bool) -> Step<()> {
+        let Some(shared) = self.shared.get() else { return Ok(()) };
+        Box::pin(shared.check(self, reads)).await
+    }
+
+    /// For what is about to be given, if that won't wait for the outcome.
+    pub(super) async fn check_inputs_early(&self, reads: bool) -> Step<()> {
+        if self.is_trusted_early() || self.spec.live { self.check_inputs(reads).await } else { Ok(()) }
+    }
+
+    /// Gives writers that can't be killed the grace to end. `find_open` names a result that has one, and may block.
+    pub(super) async fn await_writers(
+        &self,
+        event: &str,
+        advice: &str,
+        find_open: impl Fn() -> io::Result<Option<String>> + Clone + Send + 'static,
+    ) -> Step<()> {
+        let (began, grace) = (Instant::now(), self.resources.grace);
+        loop {
+            let is_last_look = began.elapsed() >= grace;
+            let open = self.resources.on_disk(find_open.clone()).await;
+            let Some(name) = open.map_err(|error| failure("the files to keep could not be collected", error))? else {
+                return Ok(());
+            };
+            if is_last_look {
+                return Err(CommandOutcome::Failed(format!(
+                    "`{name}` was still open for writing {grace:?} after {event}, so it may be incomplete. {advice}"
+                )));
+            } else if tokio::time::timeout(HOLD_POLL, self.abandoned.wait()).await.is_ok() {
+                return Err(KILLED);
+            }
+        }
     }
 
     /// A shutdown has signalled it already, and a second signal could cut its clean-up short.
@@ -103,14 +139,15 @@ impl Attempt {
 
     /// Gives whether the batch that was taken from this pipe may be passed on. It can't wait if the command waits for it.
     pub(super) async fn outlasts_disk_lack(&self, step: usize, pipe: &PipeReader) -> bool {
-        if self.exited[step].initialized() {
+        if self.end_of(step).initialized() {
             return !self.disk_lack.initialized() || !self.is_trusted_early() || !self.abandoned.initialized();
         }
         let Some(lack) = self.lack_that_holds_output().await else { return true };
+        let steps = if step == ALL_STEPS { 0..self.exited.len() } else { step..step + 1 };
         let watch_pipe = async {
             let mut was_full = false;
             while !self.abandoned.initialized()
-                && tokio::time::timeout(HOLD_POLL, self.exited[step].wait()).await.is_err()
+                && tokio::time::timeout(HOLD_POLL, self.end_of(step).wait()).await.is_err()
             {
                 // Its last write may just have filled it.
                 if std::mem::replace(&mut was_full, pipe.is_full()) && was_full {
@@ -123,7 +160,7 @@ impl Attempt {
         tokio::select! {
             biased;
             () = watch_pipe => {}
-            () = self.lose_patience(lack, step..step + 1) => {}
+            () = self.lose_patience(lack, steps) => {}
         }
         !self.abandoned.initialized()
     }

@@ -107,8 +107,8 @@ pub struct Launch {
     pub read: [bool; 2],
     /// It is expected to end within [`BRIEF_TIME_MAX`], and another like it to follow.
     pub is_brief: bool,
-    /// The identities of its `output_pipes`, whose writing ends follow those of its inputs.
-    pub output_pipes: Vec<u64>,
+    /// The identities and names of its `output_pipes` that are read. The writing ends of all follow those of its inputs.
+    pub output_pipes: Vec<(u64, String)>,
 }
 
 /// Which of the processes that a command leaves must end by themselves, besides those that hold an output which is read or

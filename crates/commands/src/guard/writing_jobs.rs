@@ -35,7 +35,7 @@ pub struct WritingJobs {
     /// Those that the program reads.
     outputs: Vec<Output>,
     /// The guard itself holds these open. So their writers are awaited as those of kept files are.
-    output_pipes: Vec<u64>,
+    output_pipes: Vec<(u64, String)>,
     /// The processes that have been seen with such a file open, and those that wait for them, each with its latest file.
     awaited: BTreeMap<u32, PathBuf>,
     /// Since when only daemons have been left, and whether the files have been looked at.
@@ -74,7 +74,8 @@ impl WritingJobs {
     /// Whether they may be waiting for the rest of the program. One that prints without end always is, so that excuses them
     /// only until those that lead to an output have worked for a whole grace period.
     pub fn are_held_up(&mut self, survivors: &[Survivor], now: Duration, grace: Duration) -> bool {
-        let pipes = Vec::from_iter(self.outputs.iter().map(|it| it.identity).chain(self.output_pipes.iter().copied()));
+        let pipes =
+            Vec::from_iter(self.outputs.iter().map(|it| it.identity).chain(self.output_pipes.iter().map(|it| it.0)));
         let writers = writers_behind(pipes.clone(), survivors);
         let used: Duration = writers.iter().map(|it| it.cpu_time).sum();
         if let Some((then, used_then)) = self.last_look.replace((now, used)) {
@@ -95,8 +96,8 @@ impl WritingJobs {
     pub fn judge(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
         // A script's `>(...)` is no job: it ends once the daemons that have inherited its pipe are killed.
         let jobs = || survivors.iter().filter(|it| with_ancestors(it, survivors).all(|it| it.name != READER_NAME));
-        for writer in jobs().filter(|it| !it.written_files.is_empty()) {
-            let Some(file) = self.result_among(&writer.written_files) else { continue };
+        for writer in jobs() {
+            let Some(file) = self.result_written_by(writer) else { continue };
             self.awaited.extend(with_ancestors(writer, survivors).map(|process| (process.pid, file.clone())));
         }
         // One may have passed for a job before its wrapper had that name.
@@ -117,27 +118,35 @@ impl WritingJobs {
         Some(if has_grace_left { Verdict::Wait(Vec::new()) } else { Verdict::CutOff(job) })
     }
 
-    /// A kept file that changes while only daemons are left is their work.
+    /// A kept file or a pipe that changes while only daemons are left is their work.
     fn watch_daemons(&mut self, survivors: &[Survivor], has_grace_left: bool) -> Option<Verdict> {
         let lists = || self.kept.iter().chain([&self.emitted]);
         let others = || survivors.iter().filter(|it| !(it.is_in_session && is_lone_sleep(it, survivors)));
         let are_alone = others().count() > 0 && others().all(|it| !it.is_in_session && it.reads.is_empty());
-        if self.has_looked || !are_alone || lists().all(Vec::is_empty) {
+        if self.has_looked || !are_alone || lists().all(Vec::is_empty) && self.output_pipes.is_empty() {
             return None;
         }
         let (since, began) = *self.alone_since.get_or_insert_with(|| (SystemTime::now(), Instant::now()));
         if began.elapsed() >= DAEMON_WATCH || !has_grace_left {
             self.has_looked = true;
-            let mut files = Glob::kept_by_any(lists()).ok()?.walk(&self.work, None).take(FILES_WATCHED_MAX).flatten();
-            let file = files.find(|it| it.metadata.modified().is_ok_and(|at| since < at && at <= SystemTime::now()))?;
-            self.awaited.extend(survivors.iter().map(|it| (it.pid, path_from_bytes(&file.path))));
+            let files = Glob::kept_by_any(lists()).ok()?.walk(&self.work, None).take(FILES_WATCHED_MAX).flatten();
+            let pipes = self.output_pipes.iter().map(|(_, name)| PathBuf::from(name));
+            let pipes = pipes.filter_map(|name| Some((self.work.join(&name).symlink_metadata().ok()?, name)));
+            let mut results = pipes.chain(files.map(|it| (it.metadata, path_from_bytes(&it.path))));
+            let (_, file) =
+                results.find(|(it, _)| it.modified().is_ok_and(|at| since < at && at <= SystemTime::now()))?;
+            self.awaited.extend(survivors.iter().map(|it| (it.pid, file.clone())));
             self.kind = Awaited::All;
         }
         Some(Verdict::Wait(Vec::new()))
     }
 
     /// As a path in the working folder.
-    fn result_among(&self, files: &[PathBuf]) -> Option<PathBuf> {
+    fn result_written_by(&self, writer: &Survivor) -> Option<PathBuf> {
+        if let Some((_, name)) = self.output_pipes.iter().find(|(pipe, _)| writer.writes.contains(pipe)) {
+            return Some(name.into());
+        }
+        let files = Some(&writer.written_files).filter(|files| !files.is_empty())?;
         let work = self.seen_at.clone().or_else(|| self.work.canonicalize().ok())?;
         let globs = [Glob::kept_by_any(&self.kept).ok()?, Glob::confined(&self.emitted).ok()?];
         let inside = files.iter().filter_map(|file| file.strip_prefix(&work).ok());

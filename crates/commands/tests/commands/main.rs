@@ -14,4 +14,5 @@ mod streams;
 mod support;
 mod timeouts;
 mod vetting;
+mod wholeness;
 mod workers;

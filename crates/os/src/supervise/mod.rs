@@ -19,12 +19,14 @@ mod tether;
 mod unix;
 #[cfg(windows)]
 mod windows;
+mod writes;
 
 #[cfg(unix)]
 use unix as system;
 #[cfg(windows)]
 use windows as system;
 
+pub use crate::unchanged::has_writer;
 pub use call_pipe::{Call, CallPipe};
 pub use cgroup::{
     Allotment, Cgroup, CgroupError, Refusal, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups,
@@ -50,6 +52,7 @@ pub use system::pipe::{NamedPipe, PipeEnd, PipeReader, PipeWatch, PipeWriter};
 pub use system::trees::{ProcessTrees, Standby, kill_tagged, tree_cpu_time};
 pub use system::{create_new_private_dir, is_mount_point, is_shortage};
 pub use tether::{lend, run_tethered};
+pub use writes::WriteWatch;
 
 /// Set for an engine that is started in its commands' image. It lists the variables that aren't the image's own.
 pub const ADDED_ENV_VARIABLE: &str = "OFFSHOOT_ADDED_ENV";

@@ -82,6 +82,7 @@ impl Saver {
 
     /// A shell may go on from what a child left when the kernel killed it, or when a shutdown's signal cut it short.
     async fn vet(&self) -> io::Result<()> {
+        self.attempt.check_inputs(true).await.map_err(|_| io::Error::other("its shared files may have changed"))?;
         self.attempt.account.check().await.map_err(|_| io::Error::other("its attempt is void"))?;
         match self.attempt.guard.stop_signals().await == Ok(self.stop_signals) {
             true => Ok(()),

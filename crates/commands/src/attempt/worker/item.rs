@@ -5,7 +5,8 @@ use crate::attempt::folder::Folder;
 use crate::attempt::links::Site;
 use crate::attempt::{Attempt, Feeds, Step, failure, trouble};
 use crate::runner::lock;
-use offshoot_filetree::Glob;
+use offshoot_filetree::{Found, Glob};
+use offshoot_os::supervise::has_writer;
 use offshoot_os::{PathHandle, file_identity, file_mode, name_count, set_file_mode, set_modified};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -53,17 +54,28 @@ impl ItemFolder {
         moved.map_err(|error| trouble("its item's folder could not be given to the worker", error))
     }
 
-    pub async fn take_back(&self, attempt: &Attempt, worker: &Path) -> Step<()> {
+    pub async fn take_back(&self, attempt: &Attempt, worker: &Path, gives_files: bool) -> Step<()> {
         let (from, to) = (worker.join(&self.name), self.folder.work());
         let moved = match attempt.has_container() {
             true => attempt.resources.on_disk(move || move_into_new_folders(&from, &to)).await,
             false => rename(attempt, from, to).await,
         };
         moved.map_err(|error| failure("the worker must leave its item's `folder` where it is", error))?;
+        if gives_files {
+            let (kept, work) = (self.kept.clone(), self.folder.work());
+            let find_open = move || find_open_file(&kept, &work);
+            attempt.await_writers("the worker had answered", "Have it close its files first", find_open).await?;
+        }
         let (kept, work, copy) = (self.kept.clone(), self.folder.work(), self.folder.root.join("copy"));
         let copied = attempt.resources.on_disk(move || copy_linked_files(&kept, &work, &copy)).await;
         copied.map_err(|error| failure("the files to keep could not be collected", error))
     }
+}
+
+fn find_open_file(kept: &Glob, work: &Path) -> io::Result<Option<String>> {
+    let is_open = |it: &Found| it.metadata.is_file() && has_writer(&it.on_disk) == Some(true);
+    let open = kept.walk(work, None).find(|found| found.as_ref().map_or(true, is_open)).transpose()?;
+    Ok(open.map(|it| String::from_utf8_lossy(&it.path).into()))
 }
 
 /// A file that has a name elsewhere too could be rewritten for the worker's next item before it has been read.

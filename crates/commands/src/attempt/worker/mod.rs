@@ -106,7 +106,8 @@ impl Attempt {
             let is_untouched = !is_new && (worker.exit.initialized() && heard == Ok(false) || is_unread);
             let mut status = hearing.conclude(&worker, heard).await;
             if let Some(item) = item.filter(|_| lent.is_ok()) {
-                let taken = item.take_back(self, &worker.folder).await;
+                let gives_files = status == Ok(0) && self.spec.read[CommandOutput::Files as usize];
+                let taken = item.take_back(self, &worker.folder, gives_files).await;
                 status = status.and_then(|status| taken.map(|()| status));
             }
             let status = self.check_disk_use(status == Ok(0)).await.and(status);
@@ -133,6 +134,7 @@ impl Attempt {
         }
         hearing.end_log(status.is_ok()).await?;
         if self.wants_outputs(&status) {
+            self.check_inputs_early(true).await?;
             let [stdout_reads, stderr_reads] = reads;
             let stderr = self.give(CommandOutput::Stderr, &hearing.stderr, stderr_reads);
             tokio::try_join!(self.give(CommandOutput::Stdout, &hearing.result, stdout_reads), stderr)?;
@@ -170,7 +172,7 @@ impl Attempt {
     async fn start_worker(&self, folder: &Folder, argv: &[Bytes], [program, kind]: [Kind; 2]) -> Step<Worker> {
         self.start_container(folder).await?;
         let launch::Launched { process, mut inputs, mut outputs, timer, .. } =
-            launch::launch(self, folder, 0, argv).await?;
+            launch::launch(self, folder, &[], 0, argv).await?;
         let (stdin, stdout, stderr) = (inputs.remove(0).pipe, outputs.remove(0).pipe, outputs.remove(0).pipe);
         let noted_beside = crate::script::may_leave_note(argv).then(|| folder.work());
         Ok(Worker {
