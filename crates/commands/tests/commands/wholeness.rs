@@ -42,8 +42,8 @@ fn writing(way: Way, writer: Writer, finishes: bool) -> CommandSpec {
             "touch up; until [ -e started ]; do sleep .01; done; trap '{pause}; {last}; exit 0' TERM; {begin}; {before}
             touch begun; while :; do sleep .05 || :; done"
         );
-        let [run, ready] =
-            [run, "[ -e up ]".into()].map(|text| ServiceProgram { argv: vec![text.into()], is_script: true });
+        let [run, ready] = [run, "[ -e up ]".into()]
+            .map(|text| ServiceProgram { argv: exec(&["sh", "-c", &text]).argv, is_script: false });
         let service = Service { name: "s".into(), run, ready, wanted_image: None, image: None };
         CommandSpec { services: vec![service], ..sh(WAIT) }
     };
@@ -113,7 +113,8 @@ fn a_writer_that_outlasts_its_command_is_waited_for() {
 fn a_writer_that_has_to_be_killed_fails_its_command() {
     let bench = Bench::with_grace(Duration::from_millis(100));
     let outcomes = each_story().map(|(way, writer)| (way, writer, result_of(&bench, writing(way, writer, false)).0));
-    assert_eq!(Vec::from_iter(outcomes.filter(|(.., outcome)| !matches!(outcome, Failed(_)))), []);
+    let is_named = |outcome: &CommandOutcome| matches!(outcome, Failed(why) if why.contains("was killed"));
+    assert_eq!(Vec::from_iter(outcomes.filter(|(.., outcome)| !is_named(outcome))), []);
 }
 
 #[test]
