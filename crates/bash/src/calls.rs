@@ -1,5 +1,6 @@
 //! The few calls that the manual names. These lists are closed.
 
+use crate::has;
 use crate::scan::unquoted;
 use std::ops::Range;
 
@@ -9,17 +10,41 @@ const PRINTERS: [&str; 6] = ["yes", "seq", "tr", "cat", "tail", "base64"];
 /// A sender that no function can stand for has one of these before it.
 pub const DIRECT_SIGNS: [&str; 5] = ["/", "command", "builtin", "env", "sudo"];
 
-/// Its name, if nothing is lost when this call dies of SIGPIPE. `words` are as they are written.
-pub(crate) fn printer(words: &[u8]) -> Option<&'static str> {
-    let mut words = words.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-    let path = words.next()?;
-    let name = path.strip_prefix(b"/usr/bin/").or_else(|| path.strip_prefix(b"/bin/")).unwrap_or(path);
+/// Whether nothing is lost when this call dies of SIGPIPE. `words` are as they are written.
+pub(crate) fn is_printer(words: &[u8]) -> bool {
+    let (name, mut words) = program_and_arguments(words);
     if name == b"tar" {
+        // It complains of a path that leads out of its folder, as it does of one that it can't read.
+        let is_inside = |word: &[u8]| word[0] != b'/' && has(word, "..") == 0;
         let is_plain = |word: &[u8]| word.iter().all(|byte| byte.is_ascii_alphanumeric() || b"_./-".contains(byte));
-        let creates = matches!(words.next(), Some(b"c" | b"-c"));
-        return (creates && words.all(|word| word == b"-C" || word[0] != b'-' && is_plain(word))).then_some("tar");
+        let mut is_fit = matches!(words.next(), Some(b"c" | b"-c"));
+        while let Some(word) = words.next() {
+            is_fit &= match word {
+                b"-C" => words.next().is_some_and(is_plain),
+                _ => word[0] != b'-' && is_plain(word) && is_inside(word),
+            };
+        }
+        return is_fit;
     }
-    PRINTERS.into_iter().find(|printer| printer.as_bytes() == name)
+    PRINTERS.iter().any(|printer| printer.as_bytes() == name)
+}
+
+/// Whether this call of a printer could go on to another file after one that it can't read.
+pub(crate) fn may_print_several(words: &[u8]) -> bool {
+    let (name, words) = program_and_arguments(words);
+    let mut files = words.filter(|word| word[0] != b'-' && !word.iter().all(u8::is_ascii_digit));
+    let may_split = |word: &[u8]| match word {
+        [b'"', .., b'"'] => word.contains(&b'@'),
+        _ => word.iter().any(|byte| b"$`*?[{".contains(byte)),
+    };
+    !matches!(name, b"yes" | b"seq" | b"tr" | b"base64")
+        && (name == b"tar" || files.next().is_some_and(may_split) || files.next().is_some())
+}
+
+fn program_and_arguments(words: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
+    let mut words = words.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    let path = words.next().unwrap_or_default();
+    (path.strip_prefix(b"/usr/bin/").or_else(|| path.strip_prefix(b"/bin/")).unwrap_or(path), words)
 }
 
 /// Whether a command's words run a program that sends signals. They may start with the options of `command`, and with
@@ -60,5 +85,5 @@ pub fn signals_jobs(script: &[u8], inert: &[Range<usize>]) -> bool {
     });
     lists_jobs && commands.iter().flatten().any(|word| *word == b"kill")
         || calls("kill", |word| word.starts_with(b"%"))
-        || calls("pkill", |word| word.starts_with(b"-P") || word.starts_with(b"--parent"))
+        || ["pkill", "pgrep"].iter().any(|name| calls(name, |it| it.starts_with(b"-P") || it.starts_with(b"--parent")))
 }

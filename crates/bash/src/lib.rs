@@ -3,12 +3,14 @@
 //! It goes by grammar alone, and never guesses what a program does. See `journal/rule-scripts.md`.
 
 mod calls;
+mod outline;
 mod refusals;
 mod scan;
 
 pub use calls::{DIRECT_SIGNS, signals_jobs};
+pub use outline::{Inclusion, Outline, Output, Pipeline, Writer};
 pub use refusals::{Refusal, refusal};
-pub use scan::{Inclusion, Outline, Output, Stage, Stop, is_lone_input, outline, outline_with, starts_with_inclusion};
+pub use scan::{Stop, is_lone_input, outline, outline_with, starts_with_inclusion};
 
 /// How often the word is in the text.
 pub fn has(text: &[u8], word: &str) -> usize {

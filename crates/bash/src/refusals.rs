@@ -9,10 +9,10 @@ pub struct Refusal {
 }
 
 impl Refusal {
-    /// Each stage runs in a wrapper, and a signal to the job would hit that in place of its program.
+    /// A wrapper keeps the status of each of a job's writers, and a signal to the job would hit that in place of its program.
     pub fn of_signalled_pipeline(place: &str) -> Self {
         Self {
-            why: format!("{place} can't be used beside a `kill` by `%` or `jobs`, or `pkill -P`"),
+            why: format!("{place} can't be used beside a `kill` by `%` or `jobs`, `pkill -P` or `pgrep -P`"),
             help: "stop each job by its id, as in `server > >(tee log) & pid=$!` and later `kill $pid`",
         }
     }
@@ -30,7 +30,7 @@ pub fn refusal(script: &[u8]) -> Option<Refusal> {
             help: "assign it first, as in `lines=$(wc -l < a); total=$((lines + 1))`",
         });
     }
-    let at = outline.job_pipeline.filter(|_| signals_jobs(script, &outline.inert))?;
+    let at = outline.job_pipeline().filter(|_| signals_jobs(script, &outline.inert))?;
     Some(Refusal::of_signalled_pipeline(&format!(
         "the background pipeline on line {} of the script",
         line_of(script, at)
@@ -82,6 +82,7 @@ mod tests {
             "trap 'jobs -p | xargs /bin/kill' EXIT",
             "for job in `jobs -p`; do kill $job; done",
             "pkill -P $$",
+            "kill $(pgrep -P $$)",
         ] {
             assert!(why(&format!("true\na | b &\n{stop}")).contains("pipeline on line 2"), "{stop}");
             assert_eq!(why(&format!("a | b; a > >(b) &\n{stop}")), "", "{stop}");

@@ -1,101 +1,13 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
-use crate::calls::{DIRECT_SIGNS, is_sender, printer};
+use crate::calls::{DIRECT_SIGNS, is_printer, is_sender, may_print_several};
 use crate::has;
+use crate::outline::{Inclusion, Outline, Output, Pipeline, Writer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The scanner recurses. No script that a person wrote comes near this.
 const DEPTH_MAX: usize = 100;
-
-#[derive(Default)]
-pub struct Outline {
-    /// Each stage of a pipeline, apart from a last one that doesn't drain. They may nest.
-    pub stages: Vec<Stage>,
-    /// The place after each `&` that starts a job.
-    pub job_ends: Vec<usize>,
-    /// Where each command starts that sends a signal past any function, as `command kill` and `/bin/kill` do.
-    pub direct_senders: Vec<usize>,
-    /// Where the first pipeline of several stages starts that is followed by `&`.
-    pub job_pipeline: Option<usize>,
-    /// Comments, and the bodies of here-documents that aren't expanded.
-    pub inert: Vec<Range<usize>>,
-    /// Where each `$(...)` starts that is in an assignment's arithmetic or subscript.
-    pub hidden_captures: Vec<usize>,
-    /// The commands that have substitutions of their own, and where those start.
-    pub substituting: Vec<(Range<usize>, Vec<usize>)>,
-    /// Where those start whose substitutions are in assignments.
-    pub assignments: BTreeSet<usize>,
-    /// Where the substitutions start whose commands' status is tested, but not ignored.
-    pub tested: BTreeSet<usize>,
-    pub inclusions: Vec<Inclusion>,
-    /// The inside of each `<(...)` and `>(...)`, and of each `$(...)` in an assignment that doesn't give that its status.
-    pub substitutions: Vec<Range<usize>>,
-    /// Where each `<(...)` starts whose failure counts, and whether it is one call that only prints.
-    pub awaited: BTreeMap<usize, bool>,
-    /// Where those start that a command sources whose status is tested.
-    pub tested_sources: Vec<usize>,
-    /// Whether it may run pipelines that none of those leads to.
-    pub is_partial: bool,
-    /// Whether a command's first argument is `eval` or `source`, which a function may then run.
-    pub passes_inclusion: bool,
-    /// Whether a variable names a command that can't be treated as an inclusion.
-    pub has_unreachable_variable: bool,
-}
-
-impl Outline {
-    /// Whether the last of anything that needs a wrapper lies after this place.
-    fn has_any_from(&self, start: usize) -> bool {
-        let mut inclusions = self.inclusions.iter().rev().take_while(|it| it.prefix.start >= start);
-        self.stages.last().is_some_and(|it| it.text.start >= start)
-            || self.substitutions.last().is_some_and(|it| it.start >= start)
-            || self.direct_senders.iter().any(|&at| at >= start)
-            || inclusions.any(|it| !it.is_by_variable)
-    }
-}
-
-pub struct Stage {
-    /// Up to the `|`.
-    pub text: Range<usize>,
-    /// It starts with the program `time`, which is a keyword only at the start of a pipeline.
-    pub is_time: bool,
-    /// It is followed by `|&`.
-    pub joins_stderr: bool,
-    /// Its pipeline is followed by `&`.
-    pub is_job: bool,
-    /// It is followed by `|| true`, or is part of something that is with no other test between.
-    pub is_ignored: bool,
-    is_tested: bool,
-    pub output: Output,
-    /// The stage before it must not lose its reader.
-    pub drains: bool,
-    /// It must not lose its reader, and the next stage can have no wrapper to see to that.
-    pub needs_relay: bool,
-}
-
-/// What a stage's printing is to it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Output {
-    /// It is one call of this printer.
-    OnlyWork(&'static str),
-    PartOfWork,
-    /// Likewise, but it is written as `{ stage || true; }`.
-    Dispensable,
-    /// It is the last, so that is a matter for the stage around it, if there is one.
-    Inherited,
-}
-
-/// An `eval`, `source` or `trap`.
-pub struct Inclusion {
-    /// The assignments and the like before its name.
-    pub prefix: Range<usize>,
-    /// Of its words, without the redirections after them.
-    pub end: usize,
-    /// What follows that is the `<(...)` that it reads.
-    pub is_piped: bool,
-    /// A variable names it, so it may be any command.
-    pub is_by_variable: bool,
-}
 
 pub enum Stop {
     /// A here-document, with the line that should have ended it.
@@ -123,16 +35,14 @@ struct Scanner<'t> {
     last_array: usize,
     /// Where each `<(...)` starts that is sourced or is the target of a redirection, and whether it is the former.
     redirected: Vec<(usize, bool)>,
-    /// The last simple command that was one call of a printer, with that one's name.
-    last_printer: Option<(Range<usize>, &'static str)>,
+    /// The last simple command that was one call of a printer, and where its words start.
+    last_printer: Option<(Range<usize>, usize)>,
     /// The last pipeline that was followed by `|| true`.
     last_ignored: Range<usize>,
     /// Where the substitutions start whose command isn't over yet.
     unclaimed: Vec<usize>,
-    /// A pipeline's last stage must run in the shell itself.
-    has_lastpipe: bool,
-    /// The names of the functions that it has defined so far.
-    functions: BTreeSet<&'t str>,
+    /// Every `trap` counts as an inclusion.
+    names_statuses: bool,
     /// Where the substitutions before a `|| true` start.
     ignored: BTreeSet<usize>,
     /// The inside of each `$(...)` that is in no other which has ended.
@@ -146,9 +56,9 @@ pub fn outline(text: &[u8]) -> Result<Outline, Stop> {
     outline_with(text, false)
 }
 
-/// For text that may run with the option `lastpipe`, though it doesn't say so itself.
-pub fn outline_with(text: &[u8], has_lastpipe: bool) -> Result<Outline, Stop> {
-    let mut scanner = Scanner { has_lastpipe: has_lastpipe || has(text, "lastpipe") > 0, ..Scanner::new(text) };
+/// For text whose traps may read `PIPESTATUS`.
+pub fn outline_with(text: &[u8], names_statuses: bool) -> Result<Outline, Stop> {
+    let mut scanner = Scanner { names_statuses, ..Scanner::new(text) };
     scanner.list("")?;
     scanner.here_bodies()?;
     scanner.outline.awaited.retain(|start, _| !scanner.ignored.contains(start));
@@ -215,9 +125,8 @@ impl<'t> Scanner<'t> {
             last_printer: None,
             last_ignored: 0..0,
             unclaimed: Vec::new(),
-            has_lastpipe: false,
+            names_statuses: false,
             computed: BTreeMap::new(),
-            functions: BTreeSet::new(),
             ignored: BTreeSet::new(),
             captures: Vec::new(),
             outline: Outline::default(),
@@ -259,7 +168,8 @@ impl<'t> Scanner<'t> {
         let (whole, awaited, start) = (self.text, std::mem::take(&mut self.awaited), self.at);
         self.text = &whole[..end];
         if self.nested(scan).is_err() {
-            self.outline.stages.retain(|stage| stage.text.start < start);
+            self.outline.pipelines.retain(|pipeline| pipeline.text.start < start);
+            self.outline.unchecked_captures.retain(|inside| inside.start < start);
             self.outline.inclusions.retain(|inclusion| inclusion.prefix.start < start);
             self.outline.substitutions.retain(|inside| inside.start < start);
             self.outline.job_ends.retain(|&end| end <= start);
@@ -334,9 +244,9 @@ impl<'t> Scanner<'t> {
         if is_ignored {
             self.last_ignored = from..self.at;
         }
-        for stage in self.outline.stages.iter_mut().rev().take_while(|stage| stage.text.start >= from) {
-            stage.is_ignored |= is_ignored && !stage.is_tested;
-            stage.is_tested = true;
+        for pipeline in self.outline.pipelines.iter_mut().rev().take_while(|it| it.text.start >= from) {
+            pipeline.is_ignored |= is_ignored && !pipeline.is_tested;
+            pipeline.is_tested = true;
         }
         let own = self.outline.substitutions.iter().rev().map(|it| it.start).take_while(|&start| start >= from);
         for start in own {
@@ -359,16 +269,18 @@ impl<'t> Scanner<'t> {
         let body = self.text[inside.clone()].trim_ascii();
         let is_exempt = body.ends_with(b"|| true") || body.ends_with(b"|| :") || has(body, "$!") > 0;
         if self.text[inside.start - 2] == b'<' && !is_exempt {
-            let only_prints = self.printer_in(inside.clone()).is_some() || is_lone_input(body);
-            self.outline.awaited.insert(inside.start, only_prints);
+            let printer = self.printer_in(inside.clone());
+            self.outline.awaited.insert(inside.start, printer.is_some() || is_lone_input(body));
+            let of_several = printer.filter(|&at| may_print_several(&self.text[at..inside.end]));
+            self.outline.substituted_printers.extend(of_several.map(|at| (inside.start, at)));
         }
     }
 
-    /// The printer that the part which was just scanned is one call of.
-    fn printer_in(&self, part: Range<usize>) -> Option<&'static str> {
-        let (call, name) = self.last_printer.as_ref()?;
+    /// Where the words start, if the part which was just scanned is one call of a printer.
+    fn printer_in(&self, part: Range<usize>) -> Option<usize> {
+        let (call, words) = self.last_printer.as_ref()?;
         let around = [self.text.get(part.start..call.start)?, self.text.get(call.end..part.end)?];
-        around.iter().all(|text| text.trim_ascii().is_empty()).then_some(name)
+        around.iter().all(|text| text.trim_ascii().is_empty()).then_some(*words)
     }
 
     /// Whether the stage that was just scanned is `{ ... || true; }`.
@@ -383,11 +295,10 @@ impl<'t> Scanner<'t> {
     }
 
     fn pipeline(&mut self) -> Scanned {
-        let (mut stages, mut drains, first_start) = (Vec::<Stage>::new(), false, self.at);
-        loop {
-            let (start, first) = (self.at, self.keyword());
-            let is_compound = self.compound()?;
-            if is_compound {
+        let (mut writers, first_start, is_list) = (Vec::new(), self.at, self.keyword() == "in");
+        let last_start = loop {
+            let (start, is_time) = (self.at, self.keyword() == "time");
+            if self.compound()? {
                 self.words(true).map(drop)?
             } else {
                 self.simple_command()?
@@ -395,57 +306,37 @@ impl<'t> Scanner<'t> {
             let (text, joins_stderr) = (start..self.at, self.sees("|&"));
             if text.is_empty() {
                 return Err(Stop::Unknown);
+            } else if self.sees("||") || !(self.eat("|&") || self.eat("|")) {
+                break start;
             }
-            let is_last = self.sees("||") || !(self.eat("|&") || self.eat("|"));
-            // These report on the shell itself, and would see another from inside a subshell.
-            let reads = |variable| !is_compound && has(&self.text[text.clone()], variable) > 0;
-            let looks_at_shell = matches!(first, "jobs" | "trap")
-                || ["PIPESTATUS", "BASH_COMMAND", "$(jobs", "`jobs"].into_iter().any(reads);
             let output = match self.printer_in(text.clone()) {
-                _ if is_last => Output::Inherited,
-                Some(name) => Output::OnlyWork(name),
+                Some(words) => Output::OnlyWork { words },
                 None if self.is_dispensable(text.clone()) => Output::Dispensable,
                 None => Output::PartOfWork,
             };
-            // `$!` must stay the program's.
-            let (may_wrap, is_time) = (!(looks_at_shell || is_last && self.sees_job_end()), first == "time");
-            // The list of a `for` is no command, so its substitutions are the loop's.
-            if first != "in" {
-                let own = self.unclaimed.split_off(self.unclaimed.partition_point(|&at| at < start));
-                if may_wrap && !is_time && !own.is_empty() {
-                    self.outline.substituting.push((text.clone(), own));
-                }
-            }
-            let may_wrap = may_wrap && !(is_last && self.has_lastpipe);
-            if let Some(writer) = stages.last_mut().filter(|_| drains && !may_wrap) {
-                writer.needs_relay = true;
-            }
-            if may_wrap && (drains || !is_last) {
-                let (is_job, is_ignored, is_tested, needs_relay) = Default::default();
-                stages.push(Stage {
-                    text,
-                    is_time,
-                    joins_stderr,
-                    is_job,
-                    is_ignored,
-                    is_tested,
-                    output,
-                    drains,
-                    needs_relay,
-                });
-            }
-            if is_last && start > first_start && self.sees_job_end() {
-                self.outline.job_pipeline.get_or_insert(first_start);
-            }
-            if is_last {
-                break;
-            }
-            drains = may_wrap && !matches!(output, Output::OnlyWork(_));
+            // A later stage's commands mustn't take its substitutions.
+            let own = self.claim_from(start);
+            writers.push((Writer { text, is_time, joins_stderr, output }, own));
             self.gaps()?;
+        };
+        let (text, is_job) = (first_start..self.at, self.sees_job_end());
+        // The list of a `for` is no command, so its substitutions are the loop's.
+        let of_last = if is_list { Vec::new() } else { self.claim_from(last_start) };
+        let (writers, of_writers): (Vec<Writer>, Vec<_>) = writers.into_iter().unzip();
+        // In a job, `$!` must stay the last program's.
+        let substituting = match is_job {
+            true => Vec::from_iter(writers.iter().map(|it| it.text.clone()).zip(of_writers)),
+            false => vec![(text.clone(), [of_writers.concat(), of_last].concat())],
+        };
+        self.outline.substituting.extend(substituting.into_iter().filter(|(_, own)| !own.is_empty()));
+        if !writers.is_empty() {
+            self.outline.pipelines.push(Pipeline { text, writers, is_job, is_ignored: false, is_tested: false });
         }
-        let is_job = self.sees_job_end();
-        self.outline.stages.extend(stages.into_iter().map(|stage| Stage { is_job, ..stage }));
         Ok(())
+    }
+
+    fn claim_from(&mut self, start: usize) -> Vec<usize> {
+        self.unclaimed.split_off(self.unclaimed.partition_point(|&at| at < start))
     }
 
     fn sees_job_end(&self) -> bool {
@@ -459,13 +350,14 @@ impl<'t> Scanner<'t> {
         self.outline
             .hidden_captures
             .extend(captures.iter().map(|it| it.start).filter(|at| self.computed.contains_key(at)));
+        let own = self.outline.unchecked_captures.partition_point(|inside| inside.end < start);
+        self.outline.unchecked_captures.extract_if(own.., |inside| captures.contains(inside)).for_each(drop);
         // The last one gives an assignment its status, unless bash works a subscript out after it.
         let has_subscript = captures.iter().any(|it| self.computed.get(&it.start) == Some(&b']'));
         if !has_subscript && (self.sees("#") || self.rest().first().is_none_or(ends_word)) {
             captures.pop();
         }
         self.unclaimed.extend(captures.iter().map(|it| it.start));
-        self.outline.assignments.extend(captures.first().map(|_| start));
         self.outline.substitutions.extend(captures);
         // It is to be moved behind the words, and so behind the search for a file.
         let (prefix, is_movable) =
@@ -473,12 +365,12 @@ impl<'t> Scanner<'t> {
         let name = self.keyword().replace(['\\', '\'', '"'], "");
         let arguments = self.text.len() - self.rest()[self.keyword().len()..].trim_ascii_start().len();
         if self.text[arguments..].starts_with(b"(") {
-            self.functions.insert(self.keyword());
+            self.outline.functions.push(self.at..self.at + self.keyword().len());
         }
         let words_end = self.words(false)?;
         let words = &self.text[prefix.end..words_end.unwrap_or(self.at)];
-        if let Some(name) = printer(words).filter(|name| !self.functions.contains(name)) {
-            self.last_printer = Some((start..self.at, name));
+        if is_printer(words) && !self.outline.functions.iter().any(|it| self.text[it.clone()] == *name.as_bytes()) {
+            self.last_printer = Some((start..self.at, first_keyword.unwrap_or(prefix.end)));
         }
         if is_sender(words) && !self.text[arguments..].starts_with(b"(") {
             let is_program = name.contains('/') || !is_sender(name.as_bytes());
@@ -490,6 +382,7 @@ impl<'t> Scanner<'t> {
         self.outline.passes_inclusion |= starts_with_inclusion(passed) && passed != b"." && !passed.starts_with(b". -");
         let may_hold_code = match &name[..] {
             "eval" | "source" | "." => true,
+            "trap" if self.names_statuses => true,
             "trap" if has(words, "kill") > 0 && DIRECT_SIGNS.iter().any(|sign| has(words, sign) > 0) => true,
             "trap" => words.iter().any(|byte| b"|$`(.".contains(byte)) || has(words, "eval") + has(words, "source") > 0,
             _ => is_by_variable,
@@ -517,6 +410,7 @@ impl<'t> Scanner<'t> {
             Some(end) => {
                 // The prefix is moved as it is written.
                 self.outline.inclusions.retain(|inner| !prefix.contains(&inner.prefix.start));
+                self.outline.unchecked_captures.retain(|inside| !prefix.contains(&inside.start));
                 self.outline.inclusions.push(Inclusion {
                     prefix,
                     end: if is_piped { arguments } else { end },
@@ -563,7 +457,7 @@ impl<'t> Scanner<'t> {
             "for" | "select" => |it| it.name().and_then(|()| it.list("done")),
             "function" => |it| {
                 it.blanks();
-                it.functions.insert(it.keyword());
+                it.outline.functions.push(it.at..it.at + it.keyword().len());
                 it.word()
             },
             "case" => Self::case,
@@ -800,6 +694,7 @@ impl<'t> Scanner<'t> {
         }
         self.substitution()?;
         self.captures.extend((!may_be_arithmetic).then_some(inside..self.at - 1));
+        self.outline.unchecked_captures.push(inside..self.at - 1);
         Ok(())
     }
 
@@ -815,6 +710,7 @@ impl<'t> Scanner<'t> {
             self.captures.truncate(known);
             self.captures.push(inside);
         }
+        self.outline.unchecked_captures.push(end - inside.len()..end);
         self.at = end + 1;
         Ok(())
     }

@@ -209,7 +209,9 @@ impl Attempt {
         if script::may_leave_note(argv) {
             let work = folder.work();
             let noted = self.resources.on_disk(move || script::take_note(&work, script::Author::Command)).await;
-            if let Some(status) = noted.filter(|_| result.is_ok() && !self.abandoned.initialized()) {
+            // Bash 5.2 may misread the trap that stops it, and then exits with 2.
+            let has_exited = matches!(result, Ok(_) | Err(CommandOutcome::Rejected(_)));
+            if let Some(status) = noted.filter(|_| has_exited && !self.abandoned.initialized()) {
                 result = self.judge(Exit { status, ..Exit::default() });
             }
         }

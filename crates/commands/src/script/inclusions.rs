@@ -3,42 +3,49 @@
 //! The command's words are put in an array. A function hands them to this same program, which prints shell code that
 //! replaces them with words for the wrapped text. They go on its input, since they may hold secrets.
 
-use super::own_name;
-use super::{Edit, Part, Rules, unwrapped, wrapped};
+use super::asides::{Manner, NOTHING};
+use super::{Edit, Order, Part, Rules, own_name, quoted, stages, unwrapped, wrapped};
 use offshoot_bash::Inclusion;
 use offshoot_os::{path_bytes, path_from_bytes};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
 /// A plain assignment would take the status of a `$(...)` among the words.
-const START: &[u8] = b"{ declare _sh_status=$? _sh_words=(";
+const START: &str = "{ declare _sh_status=$? ";
 /// A function that was exported to another shell finds no hook there, and runs as it was written.
-const HOOK: &[u8] = b"); { ${_sh_hook:-:} && :; } 2>&-; ";
+const HOOK: &str = "); ${_sh_hook:-:} 2>&- && ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";
 /// Where this program finds the script's `stdin`.
 const STDIN: &str = "/dev/fd/60";
 /// A variable with a letter for each of the [`Rules`] that holds so far.
-const RULES: &str = "_sh_rules";
+pub(super) const RULES: &str = "_sh_rules";
 
-pub fn edits(prefix_text: &[u8], Inclusion { prefix, end, is_piped, .. }: &Inclusion) -> [Edit; 2] {
+pub(super) fn edits(
+    manner: Manner,
+    prefix_text: &[u8],
+    Inclusion { prefix, end, is_piped, .. }: &Inclusion,
+) -> [Edit; 2] {
     let (word, redirection) = if *is_piped { (PIPED, &b"61< "[..]) } else { Default::default() };
-    let after = [word, HOOK, prefix_text, RUN, redirection].concat();
-    [(prefix.clone(), 5, START.into()), (*end..*end, 0, after)]
+    let (save, restore) = match manner.stages_max {
+        Some(_) => ("_sh_statuses=(\"${PIPESTATUS[@]}\") ", manner.restore_statuses() + "; "),
+        None => Default::default(),
+    };
+    let after = [word, format!("{HOOK}{NOTHING}; {restore}").as_bytes(), prefix_text, RUN, redirection].concat();
+    [(prefix.clone(), Order::Word, format!("{START}{save}_sh_words=(").into()), (*end..*end, Order::First, after)]
 }
 
 /// Defines the function. Text that can hold no pipeline, substitution, sender or other inclusion costs no process.
-pub(super) fn hook(rules: Rules) -> Vec<u8> {
-    let settings = format!("{RULES}=${{{RULES}-}} _sh_options=${{BASHOPTS-}} ");
+pub(super) fn hook() -> Vec<u8> {
+    let settings = format!("{RULES}=${{{RULES}-}} ");
     let start = "_sh_hook=_sh_wrap; _sh_wrap() { local _sh_code; \
         case ${_sh_words[0]-} in eval | trap | source | .) ;; *) return $_sh_status;; esac; \
-        case \"${_sh_words[0]}:${_sh_words[*]:1}\" in ";
-    let call = "[et]*:*kill* | [et]*:*=*\\$\\(* | [et]*:*=*\\`* | [et]*:*[\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .:*) \
+        case \"${_sh_words[0]}${_sh_rules//[!n]}:${_sh_words[*]:1}\" in ";
+    let call = "trapn:* | *PIPESTATUS* | [et]*:*kill* | [et]*:*\\$\\(* | [et]*:*[\\`\\|\\&.]* | [et]*:*[\\<\\>]\\(* | [et]*:*eval* | *source* | .*) \
         _sh_code=$(exec 60<&0; builtin printf '%s\\0' \"${_sh_words[@]}\" | ";
     let end = b" script 2>/dev/null) || _sh_code=";
     [
-        format!("{RULES}={}; ", rules.letters()).as_bytes(),
         start.as_bytes(),
         call.as_bytes(),
         settings.as_bytes(),
@@ -72,9 +79,7 @@ pub fn script_main() -> ! {
 }
 
 fn replacement(words: &[&[u8]]) -> Option<Vec<u8>> {
-    let variable = |name| std::env::var(name).unwrap_or_default();
-    let mut rules =
-        Rules { has_lastpipe: variable("_sh_options").contains("lastpipe"), ..Rules::from(&*variable(RULES)) };
+    let mut rules = Rules::from(&*std::env::var(RULES).unwrap_or_default());
     let code = code_for(words, &mut rules)?;
     let is_check = words.first() == Some(&unwrapped::CHECK.as_bytes());
     Some(if is_check { code } else { [format!("{RULES}={}; ", rules.letters()).into(), code].concat() })
@@ -93,7 +98,15 @@ fn code_for(words: &[&[u8]], rules: &mut Rules) -> Option<Vec<u8>> {
             if_changed(&parts.join(&b' ')).map(|new| all_quoted(&[b"eval", &new]))
         }
         [b"trap", b"--", text, signals @ ..] | [b"trap", text, signals @ ..] => {
-            if_changed(text).map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
+            let new = if_changed(text);
+            let is_code = !signals.is_empty() && !text.starts_with(b"-") && !text.iter().all(u8::is_ascii_digit);
+            if is_code && rules.names_statuses {
+                let (table, replay) = stages::restating_in_trap();
+                let new = [b"builtin eval ", replay.as_bytes(), &quoted(new.as_deref().unwrap_or(text))].concat();
+                let words = all_quoted(&[&[b"trap", &new[..]], signals].concat());
+                return Some([table.as_bytes(), b"_sh_words=(", &words, b")"].concat());
+            }
+            new.map(|new| all_quoted(&[&[b"trap", &new[..]], signals].concat()))
         }
         [_, b"--", name, arguments @ ..] | [_, name, arguments @ ..] => {
             let (file, is_piped) = sourced(name)?;
@@ -117,7 +130,7 @@ fn code_for(words: &[&[u8]], rules: &mut Rules) -> Option<Vec<u8>> {
 }
 
 /// Leaves a failed substitution's note, so that no subshell or condition can hide it.
-pub(super) fn refusal(why: &str) -> Vec<u8> {
+fn refusal(why: &str) -> Vec<u8> {
     let rest = br#" >&2 || :; builtin echo 2 >> "${_sh_note:-/dev/null}"; builtin kill -URG $$; builtin exit 2"#;
     [b"builtin echo ", &quoted(why.as_bytes())[..], rest].concat()
 }
@@ -133,8 +146,4 @@ fn sourced(name: &[u8]) -> Option<(PathBuf, bool)> {
     let is_piped =
         file.starts_with("/dev") && !file.starts_with("/dev/shm") || file.starts_with("/proc") || !file.is_file();
     Some((file, is_piped))
-}
-
-pub(super) fn quoted(text: &[u8]) -> Vec<u8> {
-    [b"'", &Vec::from_iter(text.split(|&byte| byte == b'\'')).join(&br"'\''"[..])[..], b"'"].concat()
 }

@@ -1,23 +1,38 @@
 //! Makes `wait` report every failure of the jobs that it waits for.
 //!
-//! Bash keeps only the last stage's status of a job that has ended. So a failed stage leaves a file, named after the shell
+//! Bash keeps only the last stage's status of a job that has ended. So a failed writer's wrapper leaves a file, named after the shell
 //! that started the job and the job's number there. And a bare `wait` gives no status at all, so a function takes its place.
 
+use super::asides::{Manner, computing};
+
 /// Follows each `&`.
-pub(super) const ENROL: &str = " { _sh_jobs[$!]=${BASHPID-}.${_sh_count-0} _sh_count=$((${_sh_count-0} + 1)); } 2>&-; ";
+pub(super) fn enrol() -> String {
+    format!(" {}; ", computing("_sh_jobs[$!] = ${BASHPID-0} << 32 | (_sh_count = ${_sh_count-0} + 1)"))
+}
 
-pub(super) const NOTE_FAILURE: &str = "[[ $_sh_status = 0 || ! -o pipefail || ! ${_sh_note-} ]] || { \
-    IFS=' ' builtin read -r _ _ _ _sh_shell _ </proc/self/stat \
-    && builtin echo $_sh_status >>\"$_sh_note.$_sh_shell.${_sh_count-0}\" || :; }; ";
+/// Sets `_sh_job` in a stage of a job, to what [`enrol`] is about to give that.
+pub(super) const FIND_JOB: &str =
+    "builtin read -r _ _ _ _sh_job _ 2>&- </proc/self/stat; _sh_job=$((${_sh_job:-0} << 32 | ${_sh_count-0} + 1)); ";
 
-/// Another file says that the stage was cut off, which no test of `wait` may take for the job's own failure.
-pub(super) const NOTE_CUT: &str = "[[ ! ${_sh_note-} ]] || { IFS=' ' builtin read -r _ _ _ _sh_shell _ </proc/self/stat \
-    && builtin echo >>\"$_sh_note.$_sh_shell.${_sh_count-0}.cut\" || :; } 2>&-; ";
+/// The file that ends in `.cut` says that a stage was cut off, which no test of `wait` may take for the job's own failure.
+pub(super) fn note(ending: &str) -> String {
+    format!("[[ ! ${{_sh_note-}} ]] || builtin echo $_sh_status >>\"$_sh_note.$_sh_job{ending}\"; ")
+}
+
+/// What a writer's wrapper does once it has started that. It outlasts a signal to their group for as long as the writer does.
+pub(super) fn keep_status() -> String {
+    let wait = "while _sh_again=; builtin wait $!; _sh_status=$?; [[ $_sh_again ]]; do :; done";
+    format!(
+        "builtin trap _sh_again=1 HUP USR1 USR2 ALRM TERM; {FIND_JOB}exec <&- >&-; builtin eval '{wait}'; \
+         [[ $_sh_status = 0 || ! -o pipefail ]] || {}builtin exit $_sh_status; ",
+        note("")
+    )
+}
 
 /// A job that the script has signalled counts only if it is the last that `wait` names. A status with the job still there
 /// means that a trap has run, or that the job is disowned. Before 5.1, bash can't say which job `wait -n` has reported.
 /// The jobs are listed in a file if the disk has room, since a `$(...)` isn't told of those that have ended.
-pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _sh_first=0 _sh_file _sh_named=$#; builtin set +x; } 2>&-;
+pub(super) const WAIT: &str = r#"wait() { builtin local - _sh_job _sh_last=0 _sh_first=0 _sh_file _sh_named=$#; builtin set +x;
     if [[ ${1-} = -n && :${2-} != :-* ]] && ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] > 500)); then
         builtin wait -p _sh_job "$@" || _sh_last=$?;
         [[ ! ${_sh_job-} ]] || { _sh_heed "$_sh_note.${_sh_jobs[_sh_job]-}"; builtin unset "_sh_jobs[$_sh_job]"; }; builtin return $_sh_last;
@@ -32,7 +47,7 @@ pub(super) const WAIT: &str = r#"wait() { { builtin local - _sh_job _sh_last=0 _
     done;
     for _sh_job; do
         [[ $_sh_job = [1-9]* && $_sh_job != *[!0-9]* ]] || { _sh_wait "$_sh_job"; ((_sh_first)) || _sh_first=$_sh_last; continue; };
-        ((_sh_named)) || [[ ${_sh_jobs[_sh_job]-} = "${BASHPID-}".* ]] || continue;
+        ((_sh_named || ${_sh_jobs[_sh_job]-0} >> 32 == ${BASHPID-0})) || continue;
         _sh_last=0 _sh_file=$_sh_note.${_sh_jobs[_sh_job]-}; builtin wait "$_sh_job" || _sh_last=$?;
         if ((_sh_last > 126)) && builtin kill -0 "$_sh_job" 2>&-; then
             ((_sh_last > 127 || _sh_named)) && builtin return $_sh_last; continue;
@@ -103,7 +118,7 @@ pub(super) const EXCUSE: &str = r#"_sh_excuse() { IFS=$' \n' _sh_find=$1 _sh_sen
     _sh_foresee() { until [[ ${1-} != *=* && ( ${1-kill} = *kill || $1 = *killall ) ]]; do builtin shift; done;
         case ${1-} in *pkill) _sh_find=pgrep;; *killall) _sh_find=_sh_called;; *) _sh_find=_sh_listed;; esac;
         _sh_excuse "$_sh_find" "${@:2}"; };
-    _sh_send() { { builtin local -; builtin set +x; } 2>&-; : "$(_sh_foresee "$@" || :)"; "$@"; }; _sh_sends=;
+    _sh_send() { builtin local -; builtin set +x; : "$(_sh_foresee "$@" || :)"; "$@"; }; _sh_sends=;
 "#;
 
 /// Goes before a sender that no function can stand for. A shell that has only imported the text leaves it out.
@@ -137,18 +152,18 @@ const SENDERS: [(&str, &str); 4] = [
 ];
 
 /// Has those of [`SENDERS`] that the text may use call [`EXCUSE`], unless the script has its own of that name.
-pub(super) fn watch_senders(may_use: impl Fn(&str) -> bool) -> String {
+pub(super) fn watch_senders(manner: Manner, may_use: impl Fn(&str) -> bool) -> String {
     let functions = String::from_iter(SENDERS.iter().filter(|(name, _)| may_use(name)).map(|(name, body)| {
         format!(
-            "! builtin type _sh_excuse {name} || builtin declare -F {name} \
-             || {name}() {{ {{ builtin local -; builtin set +x; }} 2>&-; {}; }}; ",
+            "! builtin type _sh_excuse {name} >/dev/null || builtin declare -F {name} >/dev/null \
+             || {name}() {{ builtin local -; builtin set +x; {}; }}; ",
             on_one_line(body)
         )
     }));
     if functions.is_empty() {
         return functions;
     }
-    format!("{{ _sh_before=$?; {functions}((!_sh_before)) || (builtin exit $_sh_before) && ((1)); }} >/dev/null 2>&-; ")
+    manner.aside(functions.trim_end_matches("; "))
 }
 
 /// So that no line of the script moves.

@@ -31,8 +31,8 @@ pub(super) fn is_used_in(text: &[u8]) -> bool {
 /// The text to source, and what that evaluates from `_sh_text[1]`. A function takes its file's name when it is parsed, so
 /// the name can't be set on the file's own first line. The file starts with the `set -x` and `$?` that it would have had.
 pub(super) fn loader(quoted_path: &[u8], text: &[u8]) -> (Vec<u8>, Vec<u8>) {
-    let rest = br#"; builtin set +x; } 2>&-; eval "${_sh_text[1]}""#;
-    let start = b"{ [[ ${_sh_entry[1]} != *x* ]] || builtin set -x; \
-        ((!_sh_entry)) || (builtin exit $_sh_entry) && ((1)); } 2>&-; ";
-    ([br#"{ _sh_entry=("$?" "$-"); BASH_SOURCE[0]="#, quoted_path, rest].concat(), [start, text].concat())
+    let rest = br#"; builtin set +x; eval "${_sh_text[1]}""#;
+    let start = b"[[ ${_sh_entry[1]} != *x* ]] || builtin set -x; \
+        ((!_sh_entry)) || (builtin exit $_sh_entry) && ((1)); ";
+    ([br#"_sh_entry=("$?" "$-"); BASH_SOURCE[0]="#, quoted_path, rest].concat(), [start, text].concat())
 }

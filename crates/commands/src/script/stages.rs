@@ -1,74 +1,140 @@
 //! Lets a pipeline's reader stop early, without cutting its writer short.
 //!
-//! One call of a printer may die of SIGPIPE. Any other stage keeps a reader: the next stage's wrapper takes the rest of its
-//! output, or a relay does if that has none. If the output never ends, the stage loses its reader after all, which fails the
-//! script even in a condition.
+//! A relay is a stage of its own behind each writer, and takes the rest of the output once every reader has gone. So no process
+//! comes between bash and a stage, but for two whose status bash would get wrong: a printer, which may die of SIGPIPE, and a
+//! job's writer, whose status bash forgets. The text is whole in itself, since its function may be exported.
 
-use super::inclusions::refusal;
+use super::asides::{Manner, NOTHING, computing, replay};
 use super::substitutions::{NOTE, SIGNAL};
-use super::{Edit, HAS_NO_READER, LOST_READER, STAGE_START, jobs};
-use offshoot_bash::{Output, Stage};
+use super::{Edit, HAS_NO_READER, LOST_READER, Order, jobs, quoted_text};
+use offshoot_bash::{Output, Pipeline, Writer};
 
 /// The numbers here are those of [`DRAIN`].
-const CUT_OFF: &str =
-    "a stage of a pipeline was cut off: 10 s or 256 MiB after its reader had stopped, it was still at work";
+const CUT_OFF: &str = "a stage of a pipeline was cut off: 10 s or 256 MiB after its reader had stopped, it was still at \
+    work. Send its output to a file, or allow that with { stage || true; }";
 
 /// The next reader must see its end first. An input that has ended costs no process.
 pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin read -r -d '' -n 1 -t 10 _sh_word \
     || command \"$(command -pv timeout || builtin echo timeout)\" 10 \"$(command -pv head || builtin echo head)\" \
     -c 268435456 >/dev/null 2>&1 || :; }; ";
 
-pub(super) fn edits(stage: &Stage, line: &str) -> [Edit; 2] {
-    // A group keeps the relay out of `PIPESTATUS`. A job has none of that, and its stages must stay the shell's children.
-    let is_grouped = stage.needs_relay && !stage.is_job;
-    let start = [if is_grouped { "{ " } else { "" }, STAGE_START].concat();
-    let mut end = format!(
-        "{} ) <&0 & {{ _sh_status=0; builtin wait $! || _sh_status=$?; ",
-        if stage.joins_stderr { " 2>&1" } else { "" }
-    );
-    end += &verdict(stage, line);
-    end += if stage.is_job { jobs::NOTE_FAILURE } else { "" };
-    end += if stage.drains { DRAIN } else { "" };
-    end += "builtin exit $_sh_status; } 2>&-; } ";
-    if stage.needs_relay {
-        end += &format!(
-            "| ( builtin trap - ERR; command \"$(command -pv cat || builtin echo cat)\" && builtin exit; _sh_status=$?; \
-             {HAS_NO_READER} || {{ {}builtin exit $_sh_status; }}; {DRAIN}) 2>/dev/null{} ",
-            if stage.is_job { jobs::NOTE_FAILURE } else { "" },
-            if is_grouped { "; }" } else { "" }
-        );
-    }
-    let (at, (length, bar)) = (&stage.text, if stage.joins_stderr { (2, "|") } else { (0, "") });
-    [
-        (at.start..at.start, 4, (start + if stage.is_time { "\\" } else { "" }).into()),
-        (at.end..at.end + length, 2, (end + bar).into()),
-    ]
+/// What a process of ours starts with. The script may have functions with the names of built-ins.
+const OWN_PROCESS: &str = "builtin set +eux; builtin trap - ERR DEBUG RETURN; builtin unset TMOUT; IFS=' '; ";
+
+/// Copies its input to descriptor 4, and exits if that ends. Like a pipe, it is deaf to signals. `cat` finds out that its
+/// reader has gone only by writing, and its writer may be silent for good, so the shell looks each second. Descriptor 3 ends
+/// when `cat` does, and a process substitution hears SIGINT anew.
+const COPY: &str = "_sh_deaf='HUP INT QUIT USR1 USR2 ALRM TERM'; builtin trap '' $_sh_deaf; \
+    exec 3< <(builtin trap '' $_sh_deaf; PATH=/usr/bin:/bin:$PATH exec cat 3>&1 >&4 2>/dev/null); \
+    until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done 2>&-; \
+    builtin wait $! 2>&- && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
+
+/// Goes before a printer's words. It is the stage's only command, or the substitution's.
+pub(super) const PRINT: &str = "_sh_print ";
+
+/// What the edits of one text's pipelines have in common.
+#[derive(Clone, Copy)]
+pub(super) struct Setting {
+    pub manner: Manner,
+    pub may_wait: bool,
 }
 
-/// What it means if the stage has lost its reader. A job's failure is for `wait` to report.
-fn verdict(stage: &Stage, line: &str) -> String {
-    let fail_if = |test: &str, why: &str| {
-        let tell = if stage.is_job { jobs::NOTE_CUT.into() } else { format!("{{ {NOTE}{SIGNAL}}} 2>&-; ") };
-        format!(
-            "[[ $_sh_status != 0 && -o pipefail ]] && {test}; }} 2>&- && {{ builtin echo \"{line}: {why}. Send its output \
-             to a file, or allow that with {{ stage || true; }}\" >&2 || :; {tell}}}; {{ "
-        )
-    };
-    match stage.output {
-        // With that option the wrapper is in the shell itself, and would end the script as if that were over.
-        Output::Inherited => {
-            let why = format!("{line}: other text has turned lastpipe on: write shopt -s lastpipe in this too");
-            format!("builtin shopt -q lastpipe; }} 2>&- && {{ {}; }}; {{ ", String::from_utf8_lossy(&refusal(&why)))
+pub(super) fn edits(pipeline: &Pipeline, setting: Setting, line: impl Fn(usize) -> String) -> Vec<Edit> {
+    let Setting { manner, may_wait } = setting;
+    let restates = manner.stages_max.is_some() && !pipeline.is_job;
+    let mut edits = Vec::new();
+    let mut add = |at: usize, order, text: String| edits.push((at..at, order, text.into()));
+    for Writer { text, is_time, joins_stderr, output } in &pipeline.writers {
+        let (line, stderr) = (line(text.start), if *joins_stderr { " 2>&1" } else { "" });
+        let complaint = (!pipeline.is_ignored).then(|| complaint(&line, pipeline.is_job));
+        let relay = match *output {
+            Output::PartOfWork => Some(relay(&drain(complaint.as_deref()))),
+            Output::Dispensable => {
+                // A built-in's SIGPIPE would end the stage before its `|| true`.
+                add(text.start + 1, Order::First, format!(" {}", manner.aside("builtin trap 'builtin exit 0' PIPE")));
+                Some(relay(&drain(None)))
+            }
+            Output::OnlyWork { words } => {
+                add(text.start, Order::OpenPrinter, format!("{{ {}", printer(manner, complaint.as_deref())));
+                add(words, Order::Word, PRINT.into());
+                add(text.end, Order::ClosePrinter, format!("{stderr}; }} "));
+                restates.then(|| relay(""))
+            }
+        };
+        if pipeline.is_job && may_wait {
+            add(text.start, Order::OpenJob, format!("{{ ( {}", if *is_time { "\\" } else { "" }));
+            add(
+                text.end,
+                Order::CloseJob,
+                format!("{stderr} ) <&0 & {{ {OWN_PROCESS}{}}} 2>&-; }} ", jobs::keep_status()),
+            );
         }
-        Output::Dispensable => format!("if {LOST_READER}; then _sh_status=0; fi; "),
-        _ if stage.is_ignored && stage.output == Output::PartOfWork => String::new(),
-        Output::PartOfWork => fail_if(HAS_NO_READER, CUT_OFF),
-        // Other text may have made a function of that name.
-        Output::OnlyWork(name) => {
-            let forgive =
-                format!("if {LOST_READER} && ! builtin declare -F {name} >/dev/null; then _sh_status=0; fi; ");
-            let why = format!("the function {name} was cut off when its reader stopped");
-            forgive + &if stage.is_ignored { String::new() } else { fail_if(LOST_READER, &why) }
+        if let Some(relay) = relay {
+            add(text.end + 1 + usize::from(*joins_stderr), Order::First, format!(" {relay} |"));
         }
     }
+    if restates {
+        let stages = pipeline.writers.len() + 1;
+        let replay = replay("PIPESTATUS", (0..stages).map(|stage| 2 * stage));
+        add(pipeline.text.start, Order::OpenRestating, format!("case $((_sh_stages = {stages})) in (*) "));
+        let close = format!("; {}; {replay} && {NOTHING};; esac ", computing("_sh_stages = 0"));
+        add(pipeline.text.end, Order::CloseRestating, close);
+    }
+    edits
+}
+
+/// A trap may run before a pipeline's relays have been taken out of `PIPESTATUS`. Gives code for the shell that sets the trap,
+/// and a word to evaluate in front of the trap's text.
+pub(super) fn restating_in_trap() -> (String, &'static str) {
+    let table = format!(
+        r#"_sh_replays=([1]='(builtin exit "$PIPESTATUS")'); for ((_sh_at = 2; _sh_at < 65; ++_sh_at)); do
+        _sh_replays[_sh_at]="${{_sh_replays[_sh_at - 1]%% && *}} | (builtin exit \"\${{PIPESTATUS[2 * $_sh_at - 2]}}\") && {NOTHING}; "; done; "#
+    );
+    (
+        table,
+        r#""${_sh_replays[${#PIPESTATUS[@]} > 1 && ${#PIPESTATUS[@]} == 2 * ${_sh_stages-0} - 1 ? _sh_stages : 0]-}""#,
+    )
+}
+
+/// Defines what fails the script, even in a condition. A job's failure is for `wait` to report.
+fn complaint(line: &str, is_job: bool) -> String {
+    let (start, tell) = match is_job {
+        true => (jobs::FIND_JOB, jobs::note(".cut") + &jobs::note("")),
+        false => ("", [NOTE, SIGNAL].concat()),
+    };
+    format!("{start}_sh_cut() {{ _sh_status=141; builtin echo \"{line}: {CUT_OFF}\" >&2; {tell}builtin exit 141; }}; ")
+}
+
+/// A writer that is silent by then may never write again, and may be a daemon. It gets a reader that the shell doesn't wait for.
+fn drain(complaint: Option<&str>) -> String {
+    let Some(complaint) = complaint else { return DRAIN.into() };
+    let read = "builtin read -r -d \"\" -n 1";
+    format!(
+        "[[ -o pipefail ]] || builtin exit 0; {DRAIN}{complaint}{read} -t 1; \
+         case $? in (0) _sh_cut;; (1) ;; (*) {{ {read} && _sh_cut; }} <&0 & esac; "
+    )
+}
+
+/// One stage, which does the rest once its reader has gone. If its copy has failed, so does the script.
+fn relay(rest: &str) -> String {
+    let code = format!(
+        "{COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
+         builtin exit $_sh_status; }}; {rest}builtin exit 0"
+    );
+    format!("{{ {{ {OWN_PROCESS}}} 2>&-; builtin eval {}; }} 4>&1 >/dev/null", quoted_text(&code))
+}
+
+/// Defines the function of [`PRINT`]. A printer that has lost its reader succeeds, unless it had complained by then: `cat` goes
+/// on after a file that it can't read. One that follows files may wait for them. Other text may have made a function of its name.
+pub(super) fn printer(manner: Manner, complaint: Option<&str>) -> String {
+    let body = format!(
+        "if builtin declare -F -- \"$1\" >/dev/null; then \"$@\" | {}; builtin exit; fi; {OWN_PROCESS}\
+         if [[ \" $* \" = *'tail '* && \" $* \" =~ \\ (--follow|-[[:alnum:]]*[fF]) ]]; then _sh_said=; \"$@\"; \
+         else {{ _sh_said=$(\"$@\" 2>&1 >&59 59>&-); }} 59>&1; fi; _sh_status=$?; \
+         [[ ! $_sh_said ]] || builtin printf '%s\\n' \"$_sh_said\" >&2; \
+         if {LOST_READER}; then [[ ! $_sh_said ]]; builtin exit; fi; builtin exit $_sh_status",
+        relay(&drain(complaint))
+    );
+    let function = format!("_sh_print() {{ {{ builtin set +x; }} 2>&-; {body}; }}");
+    Manner { may_start_jobs: false, ..manner }.aside(&format!("builtin eval {}", quoted_text(&function)))
 }

@@ -4,8 +4,9 @@
 //! known. It leaves the status in a note beside the working folder, since the shell may have exited by then, and signals
 //! the shell, which stops after its current command. SIGURG does nothing to a program that has taken the shell's place.
 //!
-//! The disk may be full by then. So the note is made beforehand, empty, and is made executable if it can't be written.
+//! The disk may be full by then. So the note is made beforehand, empty, and is given a length if it can't be written.
 
+use super::asides::Manner;
 use super::stages::DRAIN;
 use super::{HAS_NO_READER, LOST_READER};
 use std::io::Read;
@@ -20,21 +21,30 @@ macro_rules! note {
 const PRELUDE: &str = concat!(
     "_sh_note=${PWD%/*}/",
     note!(),
-    "; _sh_stop='{ [[ ! -s $_sh_note && ! -x $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\" || _sh_status=1; \
-    builtin exit $_sh_status; }; } 2>&-'; builtin trap \"$_sh_stop\" URG; "
+    "; _sh_stop='[[ ! -s $_sh_note ]] || { builtin read _sh_status <\"$_sh_note\" || _sh_status=1; \
+    builtin exit \"$_sh_status\"; }'; builtin trap \"$_sh_stop\" URG; "
 );
 
 /// An exported function has no note to write.
 pub(super) const NOTE: &str = "[[ ! ${_sh_note-} ]] || builtin echo $_sh_status >> \"$_sh_note\" \
-    || command -p chmod u+x \"$_sh_note\" 2>/dev/null || command chmod u+x \"$_sh_note\" 2>/dev/null || :; ";
+    || [[ -s $_sh_note ]] || PATH=/usr/bin:/bin:$PATH command dd of=\"$_sh_note\" bs=1 seek=1 </dev/null 2>/dev/null || :; ";
 pub(super) const SIGNAL: &str = "[[ ! ${_sh_note-} ]] || builtin kill -URG ${_sh_nearest-} $$ || :; ";
 
 /// Follows a command with a [`Role::Assigned`] or a [`Role::Worker`].
-pub(super) fn check(awaits: &str) -> String {
-    format!(
-        "; {{ _sh_status=$? _sh_word=$_; {awaits}builtin eval \"${{_sh_stop-}}\"; : \"$_sh_word\"; \
-         ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); }} 2>&-"
-    )
+pub(super) fn check(manner: Manner, awaits: &str) -> String {
+    let stop = manner.unseen("builtin eval \"${_sh_stop-}\"");
+    format!("; {}; {awaits}{stop}; {}", manner.unseen(manner.save()), manner.restore())
+}
+
+/// The body runs in the wrapper's background, since `body || ...` would turn `-e` off inside it. It gets back the signals
+/// that it would have had. Parentheses let its last program take the shell's place, but would give its jobs an input.
+pub(super) fn start(manner: Manner, has_jobs: bool) -> String {
+    format!("{{ {} {}", if has_jobs { '{' } else { '(' }, manner.aside("builtin trap - ERR INT QUIT"))
+}
+
+/// Starts a `$(...)` whose failure nothing would see. It goes on after a failed command, as it does in plain bash.
+pub(super) fn relax(manner: Manner) -> String {
+    manner.aside("[[ ${_sh_rules-i} = *i* ]] || builtin set +e")
 }
 
 /// Starts a `$(...)` in included text that the compiler would have refused. Bash takes arithmetic with a wrapper in it for a command.
@@ -67,33 +77,34 @@ pub(super) fn relay(at: usize) -> String {
 
 /// Bash leaves a second descriptor of the relay's pipe open. A daemon that got it would keep the reader from seeing an end.
 /// The loop is quoted, or bash would spread it over lines, and shift the numbers of those behind it.
-pub(super) const CLOSE_SPARE_PIPE: &str = "{ _sh_status=$? _sh_word=$_; \
-    builtin eval 'for ((_sh_fd = 63; _sh_fd > 2; --_sh_fd)); do \
-    if [[ /dev/fd/$_sh_fd -ef /dev/fd/1 ]]; then builtin eval \"exec $_sh_fd>&-\"; builtin break; fi; done'; \
-    : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); } 2>&-; ";
+pub(super) const CLOSE_SPARE_PIPE: &str = "builtin eval 'for ((_sh_fd = 63; _sh_fd > 2; --_sh_fd)); do \
+    if [[ /dev/fd/$_sh_fd -ef /dev/fd/1 ]]; then builtin eval \"exec $_sh_fd>&-\"; builtin break; fi; done'";
 
 /// Waits for the process that has enrolled, while it has no reader and for as long as [`DRAIN`] does. A command that
 /// reads nothing may be over before that has started. One that failed may never have started it.
-pub(super) fn await_end(at: usize, line: &str) -> String {
+pub(super) fn await_end(manner: Manner, at: usize, line: &str) -> String {
     let nap = "command -p sleep 0.01 || command sleep 0.01 || :";
-    format!(
+    let wait = manner.unseen(&format!(
         "_sh_until=$((SECONDS + 11)) _sh_late= _sh_relay=; [[ $- = *e* && -o pipefail && ${{_sh_note-}} ]] && {{ \
          until IFS=' ' builtin read -r _sh_turn _sh_relay <\"$_sh_note.$BASHPID.relay{at}\" && [[ $_sh_turn = $_sh_turn{at} ]] \
          || ((_sh_status || SECONDS >= _sh_until)); do {nap}; done; \
          while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
          ((SECONDS < _sh_until)) || {{ _sh_late=1 _sh_status=141; {NOTE}break; }}; {nap}; done; }}; \
-         [[ ! $_sh_late ]]; }} 2>&- || builtin echo \"{line}: a process substitution was still at work 10 s after its reader \
-         had stopped. Start a server with server &, send other output to a file, or end the substitution with || true\" >&2 || :; {{ "
+         [[ ! $_sh_late ]]"
+    ));
+    format!(
+        "{wait} || builtin echo \"{line}: a process substitution was still at work 10 s after its reader \
+         had stopped. Start a server with server &, send other output to a file, or end the substitution with || true\" >&2 || :; "
     )
 }
 
 /// Opens a group around a command that has substitutions, of which these are awaited. It may be in a subshell, which has
 /// lost the trap.
-pub(super) fn arm(awaited: &[usize]) -> String {
+pub(super) fn arm(manner: Manner, awaited: &[usize]) -> String {
     let turns = String::from_iter(awaited.iter().map(|at| format!(" _sh_turn{at}=$((${{_sh_turn{at}-0}} + 1))")));
     format!(
-        "{{ {{ _sh_status=$? _sh_word=$_ _sh_nearest=${{BASHPID-}}{turns}; builtin trap -- \"${{_sh_stop--}}\" URG; \
-         : \"$_sh_word\"; ((!_sh_status)) || (builtin exit $_sh_status) && ((1)); }} 2>&-; "
+        "{{ {}",
+        manner.aside(&format!("_sh_nearest=${{BASHPID-}}{turns}; builtin trap -- \"${{_sh_stop--}}\" URG"))
     )
 }
 
@@ -117,11 +128,11 @@ pub(super) enum Role {
     TestedSource,
 }
 
-/// Follows the body of a stage's wrapper. A lost reader and the script's own `kill $!` are no failures. Nor is the
+/// Follows the body and the bracket that closes it. A lost reader and the script's own `kill $!` are no failures. Nor is the
 /// guard's SIGKILL for a `<(...)` that is left after the shell's exit. The `false` finds out whether `-e` holds here, which
 /// it doesn't in a function that is called as a condition.
 pub(super) fn end(role: Role, is_tested: bool, enrolment: &str, line: &str) -> String {
-    let start = &format!(") <&0 & {{ _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; {enrolment}")[..];
+    let start = &format!(" <&0 & {{ _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; {enrolment}")[..];
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
         if role == Role::Worker { "[[ ! -o pipefail ]] && " } else { "" },
@@ -199,7 +210,7 @@ fn open_note(note: &Path) -> std::io::Result<std::fs::File> {
 pub fn take_note(work: &Path, author: Author) -> Option<i64> {
     let note = work.with_file_name([note!(), author.ending()].concat());
     let metadata = note.symlink_metadata().ok()?;
-    if metadata.len() == 0 && offshoot_os::file_mode(&metadata) & 0o100 == 0 {
+    if metadata.len() == 0 {
         return None;
     }
     let mut text = String::new();

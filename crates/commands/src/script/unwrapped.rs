@@ -1,13 +1,14 @@
 //! Ends a script in which text without wrappers would give a wrong result in silence.
 
-use super::inclusions::{program, quoted};
+use super::inclusions::program;
+use super::quoted;
 use offshoot_bash::{self as scan, has};
 
 /// The first word by which the trap asks this program about a command.
 pub(super) const CHECK: &str = "check";
 
 /// A pipeline that has failed only by SIGPIPE may have made a condition false.
-const PIPELINE_CHECK: &str = "{ [[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]]; } 2>&- || { trap - DEBUG; \
+const PIPELINE_CHECK: &str = "[[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]] || { trap - DEBUG; \
     echo \"SIGPIPE in a pipeline that sh could not look into: run that text with bash, or set +o pipefail\" >&2 || :; \
     kill -PIPE $$; exit 141; }";
 
@@ -39,12 +40,12 @@ pub(super) fn watch() -> Vec<u8> {
     );
     let answer = format!(
         " script ) 2>/dev/null && _sh_asking= _sh_files+=:${{BASH_SOURCE-}}: \
-         && : \"$_sh_asked\"; }}; }} 2>&- || {{ {REFUSAL}; }}"
+         && : \"$_sh_asked\"; }}; }} || {{ {REFUSAL}; }}"
     );
     [
-        b"{ _sh_before=$?; } 2>&-; set -T; trap : RETURN; { trap ",
+        b"_sh_before=$?; set -T; trap : RETURN; trap ",
         &quoted(&[question.as_bytes(), &program(), answer.as_bytes()].concat())[..],
-        b" DEBUG; ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); } 2>&-; ",
+        b" DEBUG; ((!_sh_before)) || (builtin exit $_sh_before) && ((1)); ",
     ]
     .concat()
 }
