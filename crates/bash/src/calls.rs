@@ -41,6 +41,12 @@ pub(crate) fn may_print_several(words: &[u8]) -> bool {
         && (name == b"tar" || files.next().is_some_and(may_split) || files.next().is_some())
 }
 
+/// Whether a substitution only lists the shell's jobs or traps. In a wrapper it would find none.
+pub(crate) fn reports_on_shell(body: &[u8]) -> bool {
+    matches!(program_and_arguments(body).0, b"jobs" | b"trap")
+        && !body.trim_ascii().iter().any(|it| b";\n&".contains(it))
+}
+
 fn program_and_arguments(words: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
     let mut words = words.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
     let path = words.next().unwrap_or_default();

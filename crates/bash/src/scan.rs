@@ -1,6 +1,6 @@
 //! Reads just enough of bash's grammar to find where the stages of pipelines lie, and where here-documents end.
 
-use crate::calls::{DIRECT_SIGNS, is_printer, is_sender, may_print_several};
+use crate::calls::{DIRECT_SIGNS, is_printer, is_sender, may_print_several, reports_on_shell};
 use crate::has;
 use crate::outline::{Inclusion, Outline, Output, Pipeline, Writer};
 use std::collections::{BTreeMap, BTreeSet};
@@ -357,6 +357,7 @@ impl<'t> Scanner<'t> {
         if !has_subscript && (self.sees("#") || self.rest().first().is_none_or(ends_word)) {
             captures.pop();
         }
+        captures.retain(|inside| !reports_on_shell(&self.text[inside.clone()]));
         self.unclaimed.extend(captures.iter().map(|it| it.start));
         self.outline.substitutions.extend(captures);
         // It is to be moved behind the words, and so behind the search for a file.
@@ -605,6 +606,9 @@ impl<'t> Scanner<'t> {
                     self.at += 1;
                     let inside = self.at + 1;
                     self.substitution()?;
+                    if reports_on_shell(&self.text[inside..self.at - 1]) {
+                        continue;
+                    }
                     self.outline.substitutions.push(inside..self.at - 1);
                     self.unclaimed.push(inside);
                     self.note_awaited(inside..self.at - 1);

@@ -60,6 +60,6 @@ impl Manner {
 
     /// A list of commands that the next one can't tell has run.
     pub fn aside(self, code: &str) -> String {
-        format!("{}; {}; ", self.unseen(&format!("{}; {code}", self.save())), self.restore())
+        format!("{} || :; {}; ", self.unseen(&format!("{}; {code}", self.save())), self.restore())
     }
 }

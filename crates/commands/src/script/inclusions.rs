@@ -13,7 +13,7 @@ use std::path::PathBuf;
 /// A plain assignment would take the status of a `$(...)` among the words.
 const START: &str = "{ declare _sh_status=$? ";
 /// A function that was exported to another shell finds no hook there, and runs as it was written.
-const HOOK: &str = "); ${_sh_hook:-:} 2>&- && ";
+const HOOK: &str = "); \"${_sh_hook:-:}\" 2>&- && ";
 const RUN: &[u8] = b"\"${_sh_words[@]}\"; } ";
 /// Where the pipe of a `source <(...)` is put, since an array's would be closed before it is read.
 const PIPED: &[u8] = b"/dev/fd/61";

@@ -19,18 +19,20 @@ pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin rea
     -c 268435456 >/dev/null 2>&1 || :; }; ";
 
 /// What a process of ours starts with. The script may have functions with the names of built-ins.
-const OWN_PROCESS: &str = "builtin set +eux; builtin trap - ERR DEBUG RETURN; builtin unset TMOUT; IFS=' '; ";
+const OWN_PROCESS: &str =
+    "builtin set +eux; IFS=' '; builtin trap - ERR DEBUG RETURN; builtin unset TMOUT || builtin :; ";
 
 /// Copies its input to descriptor 4, and exits if that ends. Like a pipe, it is deaf to signals. `cat` finds out that its
 /// reader has gone only by writing, and its writer may be silent for good, so the shell looks each second. Descriptor 3 ends
-/// when `cat` does, and a process substitution hears SIGINT anew.
-const COPY: &str = "_sh_deaf='HUP INT QUIT USR1 USR2 ALRM TERM'; builtin trap '' $_sh_deaf; \
-    exec 3< <(builtin trap '' $_sh_deaf; PATH=/usr/bin:/bin:$PATH exec cat 3>&1 >&4 2>/dev/null); \
-    until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done 2>&-; \
-    builtin wait $! 2>&- && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
+/// when `cat` does. Before 4.4, bash can't wait for a substitution.
+const COPY: &str = "_sh_deaf=\"HUP INT QUIT USR1 USR2 ALRM TERM\" PATH=/usr/bin:/bin:$PATH; builtin trap \"\" $_sh_deaf; \
+    if ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] < 404)); then command cat >&4; else \
+    exec 3< <(builtin trap \"\" $_sh_deaf; exec cat 3>&1 >&4); \
+    until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done; \
+    builtin wait $!; fi 2>/dev/null && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
 
 /// Goes before a printer's words. It is the stage's only command, or the substitution's.
-pub(super) const PRINT: &str = "_sh_print ";
+pub(super) const PRINT: &str = "${BASH_VERSION+\"_sh_print\"} ";
 
 /// What the edits of one text's pipelines have in common.
 #[derive(Clone, Copy)]
@@ -115,13 +117,14 @@ fn drain(complaint: Option<&str>) -> String {
     )
 }
 
-/// One stage, which does the rest once its reader has gone. If its copy has failed, so does the script.
+/// One stage, which does the rest once its reader has gone. If its copy has failed, so does the script. Another kind of shell
+/// may have been sent its function, and only copies.
 fn relay(rest: &str) -> String {
     let code = format!(
         "{COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
          builtin exit $_sh_status; }}; {rest}builtin exit 0"
     );
-    format!("{{ {{ {OWN_PROCESS}}} 2>&-; builtin eval {}; }} 4>&1 >/dev/null", quoted_text(&code))
+    format!("{{ {{ {OWN_PROCESS}}} 2>&- || exec cat >&4; builtin eval {}; }} 4>&1 >/dev/null", quoted_text(&code))
 }
 
 /// Defines the function of [`PRINT`]. A printer that has lost its reader succeeds, unless it had complained by then: `cat` goes
@@ -130,7 +133,7 @@ pub(super) fn printer(manner: Manner, complaint: Option<&str>) -> String {
     let body = format!(
         "if builtin declare -F -- \"$1\" >/dev/null; then \"$@\" | {}; builtin exit; fi; {OWN_PROCESS}\
          if [[ \" $* \" = *'tail '* && \" $* \" =~ \\ (--follow|-[[:alnum:]]*[fF]) ]]; then _sh_said=; \"$@\"; \
-         else {{ _sh_said=$(\"$@\" 2>&1 >&59 59>&-); }} 59>&1; fi; _sh_status=$?; \
+         else {{ _sh_said=$(\"$@\" 2>&1 >&9 9>&-); }} 9>&1; fi; _sh_status=$?; \
          [[ ! $_sh_said ]] || builtin printf '%s\\n' \"$_sh_said\" >&2; \
          if {LOST_READER}; then [[ ! $_sh_said ]]; builtin exit; fi; builtin exit $_sh_status",
         relay(&drain(complaint))

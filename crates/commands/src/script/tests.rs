@@ -392,3 +392,67 @@ fn a_substitution_is_waited_for_whatever_follows() {
         assert_results(&[(&format!("check() {{ echo ok; sleep .3; return 3; }}; read x < <(check); {rest}"), 3, "")]);
     }
 }
+
+#[test]
+fn no_process_stands_between_bash_and_a_stage() {
+    let parent = "sh -c 'echo $PPID'";
+    assert_results(&[
+        (&format!("{parent} | {{ cat; {{ echo $$; }}; }} | uniq | wc -l"), 0, "1"),
+        (&format!("echo $$ > own; sort /dev/null | {parent} <(:) | cat > seen; cmp own seen && echo same"), 0, "same"),
+    ]);
+}
+
+#[test]
+fn added_words_leave_no_mark_on_the_shell() {
+    for script in [
+        "run() { \"$@\" & wait $!; }; seq 9 | sort | run wc -l; seq 4 | { x=$(run wc -l)$(echo b); echo $x; }",
+        "seq 3 > f; { cat <(echo x); wc -l & wait; } < f; { true & wait; wc -l & wait; } < f",
+        "exec < <(seq 3); cat <(wc -l & wait); wc -l",
+        "seq 100000 | sort | { wc -l <&0 & } | cat",
+        "set +e; (exit 4) | cat; if [ ${PIPESTATUS[0]} = 0 ]; then echo pass; else echo fail; fi | cat",
+        "set +e; (exit 4) | seq 0 | (cat; exit 3); echo ${PIPESTATUS[*]} $?; ! true | true; cat <(echo ${PIPESTATUS[*]} $?)",
+        "set +e; (exit 4) | cat <(echo a); echo ${PIPESTATUS[*]}; (exit 5) | cat; true & echo ${PIPESTATUS[*]}",
+        "echo \"$(false; echo a)\" `false; echo b`; f() { false; echo c; }; export y=$(f); echo $y $(f)",
+        "shopt -s inherit_errexit; echo \"a$(false; echo b)\"",
+        "f() { false; echo 1; }; s=a1b; echo ${s/$(f)/c} ${s:$(f):1} $(($(f) + 1)) \"${none:-$(f)}\" \"`f`\"",
+        "sleep 60 & wc -l < <(jobs -p); x=$(jobs -p)$(:); [ $x = $! ]; kill $!",
+        "f() { echo a | cat; seq 2 | wc -l; echo \"$(echo b; echo c)\"; }; sh -ec \"$(declare -f f); f\"",
+        "ulimit -n 16; echo a > f; cat f | sort | cat",
+    ] {
+        let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));
+        assert!(!plain.stdout.is_empty(), "{script}");
+        let text = |output: &Output| String::from_utf8_lossy(&output.stdout).into_owned();
+        assert_eq!((ours.status, text(&ours)), (plain.status, text(&plain)), "{script}");
+    }
+}
+
+#[test]
+fn a_printer_that_loses_its_reader_hides_no_file_that_it_could_not_read() {
+    for (call, status) in [
+        ("cat missing body | head -1", 1),
+        ("files='missing body'; cat $files 2> /dev/null | head -1", 1),
+        ("tail -qn +1 missing body | head -1", 1),
+        ("tar c missing body | head -c 200000 > /dev/null", 1),
+        ("head -1 <(cat missing body)", 1),
+        ("cat body body | head -1; head -1 <(cat body body); tar c body | head -c 0", 0),
+    ] {
+        assert_eq!(result(&format!("seq 1000000 > body; {call}")).0, Some(status), "{call}");
+    }
+}
+
+#[test]
+fn a_silent_daemon_on_the_pipe_holds_up_no_script_for_good() {
+    let start = "mkfifo go; exec 3<> go 2> /dev/null; { echo up; { read -t 900 <&3 || touch late; } & } | head -1";
+    assert_results(&[(&format!("{start}; echo >&3; [ ! -e late ]"), 0, "up")]);
+}
+
+#[test]
+fn a_signal_to_the_group_is_outlasted_for_as_long_as_a_stage_outlasts_it() {
+    let train = "sh -c 'trap \"sleep 0.5; touch saved; exit\" TERM; touch up; while sleep 0.05; do :; done'";
+    for work in [format!("{train} | cat"), format!("{train} | cat & wait")] {
+        let script = format!(
+            "set -m; (trap 'wait || true; ls saved; exit' TERM; {work}) & until [ -e up ]; do :; done; kill -- -$!; wait $! || :"
+        );
+        assert_results(&[(&script, 0, "saved")]);
+    }
+}
