@@ -77,7 +77,7 @@ impl Key {
 
     pub fn digest(&self) -> Digest {
         // A new number retires all entries, which then leave as others are added.
-        blake3::derive_key("offshoot cache results 7", json!(self).to_string().as_bytes())
+        blake3::derive_key("offshoot cache results 8", json!(self).to_string().as_bytes())
     }
 
     pub fn name(&self) -> String {

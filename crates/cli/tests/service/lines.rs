@@ -75,6 +75,7 @@ fn parked_runs_are_called_back_also_after_a_restart_and_cost_no_resume() {
 }
 
 #[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn replicas_call_them_back_too() {
     with_shared(|shared| serve_all(&mut shared.replica(&["--capacity=1", "--resumes=0"]), |_| ()));
 }

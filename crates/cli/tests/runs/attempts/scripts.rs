@@ -317,3 +317,22 @@ fn a_process_that_prints_without_end_after_the_exit_fails_the_step() {
         Folder::new().start_body(&body, "--grace 300ms").ends("failed").assert_says("`yes` still held its `stdout`");
     }
 }
+
+#[test]
+fn a_failed_substitution_gives_its_own_status_whatever_the_shell_exits_with() {
+    assert_eq!(run("trap 'exit 2' EXIT; cat <(exit 4)", "", "failed").outcome["exit_code"], 4);
+}
+
+#[test]
+fn traps_and_included_text_see_no_relay_in_pipestatus() {
+    let failure = "set +e; (exit 4) | seq 0 | (cat; exit 3)";
+    let library = "show() { echo ${PIPESTATUS[*]}; }";
+    for script in [
+        format!("trap 'echo ${{PIPESTATUS[*]}}' ERR; {failure}; true"),
+        format!("# PIPESTATUS\n. ./lib; trap show ERR; {failure}; true"),
+        format!("{failure}; eval 'echo ${{PIPESTATUS[*]}}'"),
+    ] {
+        assert_eq!(run(&script, library, "succeeded").text(), "4 0 3\n", "{script}");
+    }
+    assert_fails_with(&format!(". ./lib; {failure}; show"), library, "name PIPESTATUS in the script too");
+}
