@@ -1,7 +1,8 @@
 # bucket-download-fills-holes
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: If a service keeps its state in a bucket, `submit --download` fills the holes of a sparse output, so a disk image of 4 KiB takes 100 MiB. With local state they stay holes.
 
 - **Found by** a model, testing the clients.

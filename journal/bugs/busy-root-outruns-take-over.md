@@ -1,7 +1,8 @@
 # busy-root-outruns-take-over
 
 Status: open
-Part: 3
+Class: B
+Group: 10
 Summary: A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run over.
 
 - **Found by** a model.

@@ -1,6 +1,9 @@
 # cache-drop-leaves-other-hosts
 
-Status: limit
+Status: open
+Class: A
+Group: 15
+Summary: After `cache drop`, other hosts keep their copies of the dropped content until they next use that cache.
 
 - **How it showed.** After `cache drop`, other hosts keep their copies of the dropped content until their own limits remove them.
 - **Why it stays.** `drop` has no way to a host, and a host may be off. Registries and CDNs purge on contact or by age too.
@@ -8,3 +11,4 @@ Status: limit
   [the rule for caches](../rule-caches.md).
 - **Test.** `another_host_removes_its_copies_when_it_next_uses_the_cache_after_a_drop`, in
   `crates/cli/tests/runs/contract/cache_versions.rs`.
+- **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.

@@ -1,7 +1,8 @@
 # cache-folders-rerun-repeats-producer
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: A build with `cache_folders` or `dependency_folders` has a version or hash in its products' names, so it runs twice for each commit. If its input has some 60 MB, the finished command that made it runs twice too, with no fault or `retries`.
 
 - **Found by** a model, comparing `cache_folders` with 0.3.0.

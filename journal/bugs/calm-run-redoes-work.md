@@ -1,7 +1,8 @@
 # calm-run-redoes-work
 
 Status: open
-Part: 3
+Class: C
+Group: 18
 Summary: With no fault, the commands of a `stop_early` search can start twice if a value that stopped its readers is then taken back by a retry.
 
 Found by a model, with the simulator.

@@ -1,7 +1,8 @@
 # cancel-cannot-reach-s3-run
 
 Status: open
-Part: 3
+Class: A
+Group: 10
 Summary: `cancel s3://...` from another folder of the same machine fails, and the run goes on to deploy.
 
 - **Found by** a model.

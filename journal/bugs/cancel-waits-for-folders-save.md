@@ -1,7 +1,8 @@
 # cancel-waits-for-folders-save
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: A cancel that comes just after a command with `cache_folders` has ended by itself waits for the sync of the scratch disk that is already under way.
 
 - **Found by** a model, while fixing [cancel-waits-for-disk-sync](cancel-waits-for-disk-sync.md).

@@ -1,7 +1,8 @@
 # cancels-pass-concurrency
 
 Status: open
-Part: 3
+Class: B
+Group: 17
 Summary: Cancelling runs that wait for approvals starts a root for each at once, to run its `finally`, whatever --concurrency says.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # chains-slower-than-040
 
 Status: open
-Part: 3
+Class: C
+Group: 9
 Summary: In a written hand-off of hundreds of dependent commands, each is slower than the last, and more so than in 0.4.0. A run's first result also comes 23% later, for a reason that isn't known.
 
 - **Found by** `bench`'s rows `commands-chain` (3.5 to 5.1 ms a command) and `first-result` (10.9 to 13.4 ms), in the timing of `16bde652`.

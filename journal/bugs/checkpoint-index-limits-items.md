@@ -1,7 +1,8 @@
 # checkpoint-index-limits-items
 
 Status: open
-Part: 2
+Class: B
+Group: 9
 Summary: In a run with neither `stdin()` nor a `live` command, the index of checkpoints grows with the saved items.
 
 - **Found by:** a model, by reading. It is what [indexes-still-grow](indexes-still-grow.md) left.

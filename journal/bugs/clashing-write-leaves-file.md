@@ -1,7 +1,8 @@
 # clashing-write-leaves-file
 
 Status: open
-Part: 3
+Class: C
+Group: 22
 Summary: Two `write`s name one path, which is written out in the program. The run always fails, but now and then only after one of them has replaced the old file.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # copy-reads-past-varying-stop
 
 Status: open
-Part: 2
+Class: B
+Group: 23
 Summary: A step waits for a sink that saves the start of a search. The search still runs all its items if it gives files, if the `take` is inside an `each` or waits for a command's value, or if `zip` or a command stops reading it.
 
 - **Found by** a model, from the code, while fixing `awaited-sink-defeats-stop-early`.

@@ -1,7 +1,8 @@
 # dead-root-leaves-scratch
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: After a root is killed and its run resumed to success, two files stay in the old scratch folder.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # deep-adoption-is-already-over
 
 Status: open
-Part: 3
+Class: C
+Group: 10
 Summary: With a lease of 2 s, an engine that is adopted four deep within one round trip can be lost with no fault (seed 970081398).
 
 - **Found by** a model, with the simulator.

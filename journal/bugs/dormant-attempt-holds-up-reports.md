@@ -1,7 +1,8 @@
 # dormant-attempt-holds-up-reports
 
 Status: open
-Part: 2
+Class: B
+Group: 12
 Summary: After the loss of a root or a parent, commands with `reports` or `artifacts` on a woken engine can exit and then stand still for two minutes. The outputs are right.
 
 - **Found by** a model, in [a promise check](../promise-check-43ae9ee5.md): 4 of 46 random runs of f8c15f5d, and 4 of 73 of 43ae9ee5. The build of d3506f69 does the same with `reports`.

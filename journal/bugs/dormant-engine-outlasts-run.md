@@ -1,7 +1,8 @@
 # dormant-engine-outlasts-run
 
 Status: open
-Part: 3
+Class: C
+Group: 11
 Summary: A dormant engine whose host or agent was away may stay for up to two minutes after its run has ended. `checks/history lab` allows 90 s, and then reports `machines_end_clean`.
 
 - **Found by** a model, in a promise check. After 2 of 55 runs on five hosts, an engine on a host that had been cut off was still dormant 25 s later. The

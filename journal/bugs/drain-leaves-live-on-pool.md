@@ -1,7 +1,8 @@
 # drain-leaves-live-on-pool
 
 Status: open
-Part: 3
+Class: A
+Group: 18
 Summary: `drain` exits with 0, but never moves a `live` command with `restart` that runs on a pool.
 
 - **Found by** a model, testing moves of `live` commands.

@@ -1,7 +1,8 @@
 # dropped-upload-needs-new-run
 
 Status: open
-Part: 3
+Class: B
+Group: 16
 Summary: A root dies just as it asks the store to complete an object, and the store later drops that upload. No object ever appeared, yet every `resume` ends as `diverged`.
 
 - **Found by** a model.

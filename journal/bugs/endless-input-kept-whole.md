@@ -1,7 +1,8 @@
 # endless-input-kept-whole
 
 Status: open
-Part: 3
+Class: B
+Group: 23
 Summary: One call of `stdin()` takes the heading, and another passes the rows on. Once the first has finished nothing is dropped, so a long input ends the run as `over_limit`.
 
 - **Found by** a model.

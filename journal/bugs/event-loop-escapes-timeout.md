@@ -1,7 +1,8 @@
 # event-loop-escapes-timeout
 
 Status: open
-Part: 2
+Class: B
+Group: 20
 Summary: The `timeout` of a stuck command stands still while its input is empty, if the command sleeps in an event loop, wakes now and then, is sandboxed or isn't on Linux. If the input's producer waits for it, the run hangs.
 
 - **Found by** a model, as what remains of [timeout-never-fires](timeout-never-fires.md).

@@ -1,7 +1,8 @@
 # events-lack-their-end
 
 Status: open
-Part: 3
+Class: A
+Group: 12
 Summary: After a power loss, a succeeded run's events don't end with `run_finished`.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # fewer-outputs-may-wait
 
 Status: open
-Part: 3
+Class: C
+Group: 9
 Summary: About 60,000 outputs can wait for a running command at 256 MiB, and 11,000 at 64. More end the run as `over_limit`. 0.4.0 let 100,000 wait, but passed `--memory` to do so.
 
 - **Found by** a model, while testing the fix of `waiting-outputs-pass-memory`.

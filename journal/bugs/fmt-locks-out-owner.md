@@ -1,7 +1,8 @@
 # fmt-locks-out-owner
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: A user whom an ACL lets edit a program, and who is not in its group, runs `offshoot fmt`. Everyone could read the file before. Now only that user can, and not its former owner.
 
 - **Found by** an independent tester of the fixes to uploads, downloads and layers.

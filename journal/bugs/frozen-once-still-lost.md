@@ -1,7 +1,8 @@
 # frozen-once-still-lost
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: A root is killed while a `once` command runs on a full cluster. Another run is waiting for an engine, so the frozen command is killed for it at once, and the prompt `resume` fails.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # frozen-tree-stays-under-v1
 
 Status: open
-Part: 2
+Class: B
+Group: 11
 Summary: Under cgroup v1, a dormant engine is killed with its guard, its sweeper and what started it. Its frozen command stays, with its lock, until some run on that machine next sweeps.
 
 - **Found by** a model.

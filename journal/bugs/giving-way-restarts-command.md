@@ -1,7 +1,8 @@
 # giving-way-restarts-command
 
 Status: open
-Part: 3
+Class: C
+Group: 18
 Summary: With no fault, a command on a pool is stopped and started again if its item waits over a lease, and 5 s at least, while an earlier one wants the slot.
 
 Found by a model, with the simulator (seeds 710052914, and 811054280 with the cache and `--reuse`).

@@ -1,7 +1,8 @@
 # growth-stories-rest-on-one-draw
 
 Status: open
-Part: 3
+Class: D
+Group: 25
 Summary: Two simulator stories that bound the root's work for each reader behind a busy root pass with their one draw, and each fails with about half of ten others.
 
 Found by a model, when one more timer in every simulated root changed the draws of `readers_that_wait_for_a_busy_root` and

@@ -1,7 +1,8 @@
 # host-loss-overloads-survivors
 
 Status: open
-Part: 3
+Class: B
+Group: 17
 Summary: With 250 roots for each core, a host's loss overloads the others, so that their roots are replaced too.
 
 Found by a model, on ten machines.

@@ -1,7 +1,8 @@
 # idle-guard-loss-spends-once
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: An engine's guard is killed while it has no command. A `once` command that comes seconds later never runs, and the run fails, saying that it "had started when it was lost".
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # inner-volume-fills-holes
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: `write_files` saves onto a volume that is mounted below its folder. A sparse file loses its holes there, so it no longer fits.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # kept-objects-fetched-again
 
 Status: open
-Part: 3
+Class: D
+Group: 15
 Summary: With stalled threads, a second run fetched all of a bucket's unchanged objects again, in 1 of 7 turns. Its output was right.
 
 - **Found by** a fixer, who looped tests with stalled threads.

@@ -1,7 +1,8 @@
 # killed-launch-leaves-empty-folder
 
 Status: open
-Part: 3
+Class: C
+Group: 19
 Summary: A supervisor that is killed just as it makes an engine's folder leaves that folder, with no data in it.
 
 - **Found by** a model, fixing [killed-launch-leaves-folder](killed-launch-leaves-folder.md).

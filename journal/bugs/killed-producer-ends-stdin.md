@@ -1,6 +1,9 @@
 # killed-producer-ends-stdin
 
-Status: contract
+Status: open
+Class: A
+Group: 23
+Summary: If the producer of `stdin()` is killed just before the root, `resume` with no input saves the part that had come, with exit 0.
 
 - **Found by** a model.
 - **How it showed.** The producer of `stdin()` is killed a second before the root. Nothing was acknowledged, yet `resume`
@@ -13,3 +16,4 @@ Status: contract
 - **Cost.** The saved input may now have frames after an end.
 
 [A saved end has since been made final](../rule-one-version.md), so that fix and its test are gone.
+- **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.

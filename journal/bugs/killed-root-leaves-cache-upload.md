@@ -1,7 +1,8 @@
 # killed-root-leaves-cache-upload
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: A killed root's unfinished upload to a cache in a bucket isn't aborted (from reading, not yet shown).
 
 - **Found by** a model, reading its fix of [killed-roots-pass-cache-limit](killed-roots-pass-cache-limit.md).

@@ -1,7 +1,8 @@
 # lab-store-pause
 
 Status: open
-Part: 3
+Class: B
+Group: 10
 Summary: A store that is silent for between three quarters of a lease and a whole one may stop a root, which `checks/history lab` doesn't allow.
 
 - **Found by** a model, with `checks/history lab --seed 418300000` (journal/promise-check.md).

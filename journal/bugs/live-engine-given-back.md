@@ -1,7 +1,8 @@
 # live-engine-given-back
 
 Status: open
-Part: 3
+Class: C
+Group: 18
 Summary: A finished `live` command keeps its engine until its output is read.
 
 Found by a model, with the simulator, before `7c2986b`.

@@ -1,7 +1,8 @@
 # logs-wrong-after-take-over
 
 Status: open
-Part: 3
+Class: A
+Group: 12
 Summary: The machine of a replica is paused, and another replica ends its run as cancelled. When the machine wakes, the old root adds to the log of that ended run.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # lone-black-hole-outlasts-deadline
 
 Status: open
-Part: 2
+Class: B
+Group: 19
 Summary: If every suitable host's path drops large packets, each engine arrives, gets no data and is replaced. The run ends by `--attempts`, long after its `--deadline`.
 
 - **Found by** a model, by reading, as what is left of [black-hole-host-chosen-again](black-hole-host-chosen-again.md).

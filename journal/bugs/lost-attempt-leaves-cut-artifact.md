@@ -1,7 +1,8 @@
 # lost-attempt-leaves-cut-artifact
 
 Status: open
-Part: 1
+Class: A
+Group: 12
 Summary: If a root or an engine is lost while a command's `artifacts` or `reports` are arriving, the lost attempt's last file may stay cut short, and is listed and served as if whole. Take those of the last attempt. Outputs aren't affected.
 
 - **Found by** a model, in a promise check of 79bd8d3c: after a root's kill, one was served with 524,288 of 848,894 bytes. The manual says that a lost attempt keeps none.

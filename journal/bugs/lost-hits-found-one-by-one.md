@@ -1,7 +1,8 @@
 # lost-hits-found-one-by-one
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: If many hits that one command reads are dropped or evicted from the cache meanwhile, it can start again for each, and with a small spool their commands run many times.
 
 Found by a model. It came with [hits that travel by reference](../hits-by-reference.md).

@@ -1,7 +1,8 @@
 # lost-pages-cost-no-attempt
 
 Status: open
-Part: 2
+Class: B
+Group: 23
 Summary: If the disk of every new engine loses 7% to 21% of its first pages, nested steps are redone without end. The run should fail by name.
 
 - **Found by** a model, with the simulator.

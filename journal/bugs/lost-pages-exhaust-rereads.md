@@ -1,7 +1,8 @@
 # lost-pages-exhaust-rereads
 
 Status: open
-Part: 3
+Class: C
+Group: 23
 Summary: Where spools fail to read back one page in seven, a run can end as `over_limit` with room to spare.
 
 Found by a model, with the simulator (seed 710027729).

@@ -1,7 +1,8 @@
 # many-large-patterns
 
 Status: open
-Part: 2
+Class: B
+Group: 9
 Summary: Hundreds of items at once, each with a large regular expression of its own, can slow a run so much that its root doesn't answer `status` for over 30 s.
 
 - **Found by** a model, testing filters in items.

@@ -1,7 +1,8 @@
 # moved-data-folder-kills-run
 
 Status: open
-Part: 3
+Class: C
+Group: 10
 Summary: A stopped service's data folder is moved, and the old path is made a link to it two seconds later. Its roots have ended by then, which fails any run that was in a `once` command.
 
 - **Found by** a model, testing the fix of `restored-folder-misses-live-root`, which caused it.

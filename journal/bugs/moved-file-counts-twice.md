@@ -1,7 +1,8 @@
 # moved-file-counts-twice
 
 Status: open
-Part: 3
+Class: B
+Group: 20
 Summary: `disk` is measured by a walk of the command's folders. A file that is moved meanwhile counts twice, and that one reading ends the run as `over_limit`, though the command never had over two thirds of its `disk`.
 
 - **Found by** a model.

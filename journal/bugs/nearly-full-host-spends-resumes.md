@@ -1,7 +1,8 @@
 # nearly-full-host-spends-resumes
 
 Status: open
-Part: 3
+Class: B
+Group: 17
 Summary: With `--roots-on-hosts`, a host whose disk has too little room for an upload doesn't refuse the root. Each try costs a resume, and the run fails without having started. A replica with the same disk lets it wait.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # new-agent-overbooks-host
 
 Status: open
-Part: 3
+Class: B
+Group: 19
 Summary: An agent that is started beside one that is finishing (SIGUSR1) gives out the memory that the other's engines have reserved. Cores and disk aren't counted either.
 
 - **Found by** a model, testing the fix of `new-agent-gives-busy-gpu`.

@@ -1,7 +1,8 @@
 # notice-never-stops-command
 
 Status: open
-Part: 3
+Class: B
+Group: 18
 Summary: A command whose block also has a later hand-off, or a later `once` command, gets no SIGTERM when its host's notice runs out. It dies with the machine, and makes no checkpoint.
 
 - **Found by** a model.

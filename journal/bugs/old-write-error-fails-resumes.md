@@ -1,7 +1,8 @@
 # old-write-error-fails-resumes
 
 Status: open
-Part: 3
+Class: B
+Group: 22
 Summary: The disk fails a tree's write-back for a moment, and the run rightly ends. The disk is well again, but one `resume` after another fails with that old error.
 
 - **Found by** a model.

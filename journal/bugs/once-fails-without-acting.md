@@ -1,7 +1,8 @@
 # once-fails-without-acting
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: An engine is lost while the root is still saving its claim to a `once` command. The command was never allowed to start, yet the run fails and needs `--again`.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # once-takes-place-unwarned
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: With one engine to be had, a `once` command starts on the first bytes of its input, and keeps the place that the rest of that input needs. The run ends as `no_engine`, with the command half done.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # one-slot-pool-crawls
 
 Status: open
-Part: 3
+Class: B
+Group: 18
 Summary: Many streaming steps of a recursion that share a named pool of one slot, and wait for one another, can run for days. Give the pool more slots.
 
 - **Found by** the simulator: `offshoot-sim --seed 880259`, in its calm run. It stops after 449,817 simulated seconds as "the run goes round in circles".

@@ -1,7 +1,8 @@
 # one-time-url-asked-twice
 
 Status: open
-Part: 3
+Class: C
+Group: 23
 Summary: A program checks the digest of a download before it saves it, as in the manual. The download outgrows the spool meanwhile, so its one-time URL is asked for again, and the run fails with 410.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # orphaned-once-failure-forgotten
 
 Status: open
-Part: 3
+Class: A
+Group: 11
 Summary: A protected `once` command fails just after its root's death. Its status and its last words are dropped, so its `try` never catches it, and the only way on is to run it again.
 
 - **Found by** a model.

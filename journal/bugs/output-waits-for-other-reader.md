@@ -1,7 +1,8 @@
 # output-waits-for-other-reader
 
 Status: open
-Part: 3
+Class: C
+Group: 23
 Summary: A build succeeds, and is both saved and given to a long test. If it gave over 5 MB for each second that it ran, its output doesn't appear while the test runs, nor after the test has failed.
 
 - **Found by** a model.

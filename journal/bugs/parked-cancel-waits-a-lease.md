@@ -1,7 +1,8 @@
 # parked-cancel-waits-a-lease
 
 Status: open
-Part: 3
+Class: C
+Group: 10
 Summary: A `waiting` run that has a `finally` takes a whole `--lease` to be cancelled or superseded, and holds a place of `--concurrency` meanwhile, although nothing of it runs.
 
 - **Found by** [a check of take-overs](../promise-check-of-take-overs.md). With `--lease 20s`, `finally` began 20.0 s after the cancel. A run that waits for an

@@ -1,7 +1,8 @@
 # parked-deadline-waits-for-place
 
 Status: open
-Part: 3
+Class: B
+Group: 17
 Summary: A run that waits for an engine without a root overruns its `--deadline` and `--timeout` for as long as `--concurrency` is full, since only a root gives the verdict.
 
 - **Found by** [a check of take-overs](../promise-check-of-take-overs.md). With one engine, `--concurrency 12` and 41 runs, limits of 40 s ended runs after 44, 52 and 62 s.

@@ -1,7 +1,8 @@
 # pool-fills-own-disk
 
 Status: open
-Part: 3
+Class: B
+Group: 20
 Summary: On a host that runs as root, a pool's next item is laid out in the engine's own file system, which has room for only one. That takes it below the reserve, so each failing test counts as a full disk, and costs the engine, on a host with room to spare.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # pool-passes-slots
 
 Status: open
-Part: 3
+Class: A
+Group: 18
 Summary: A pool has one slot. An unchecked command there is merely slow, and after a lease the next command starts beside it.
 
 - **Found by** a model.

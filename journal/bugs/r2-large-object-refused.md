@@ -1,7 +1,8 @@
 # r2-large-object-refused
 
 Status: open
-Part: 3
+Class: C
+Group: 16
 Summary: A store wants all parts but the last to have one size, as R2 does. An object of 28.5 GB has over 5,000 parts, of which the later ones grow, so it is refused after all of it was sent.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # rebooted-host-offers-less-disk
 
 Status: open
-Part: 3
+Class: C
+Group: 19
 Summary: A host measures its free disk before it clears away its dead engines' folders, and offers that much for as long as it runs.
 
 - **Found by** a model.

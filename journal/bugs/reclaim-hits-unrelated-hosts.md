@@ -1,7 +1,8 @@
 # reclaim-hits-unrelated-hosts
 
 Status: open
-Part: 3
+Class: B
+Group: 19
 Summary: A run waits for the one large host, which is full. After 30 s the orchestrator makes a third run, which works only on another host, give engines back. That frees nothing of use, so it goes on without end, and that run's commands restart again and again.
 
 - **Found by** a model.

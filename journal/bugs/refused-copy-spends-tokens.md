@@ -1,7 +1,8 @@
 # refused-copy-spends-tokens
 
 Status: open
-Part: 3
+Class: C
+Group: 11
 Summary: A refused `resume` of a copy keeps the original from thawing its `once` command.
 
 - **Found by** a model.

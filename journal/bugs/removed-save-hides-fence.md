@@ -1,7 +1,8 @@
 # removed-save-hides-fence
 
 Status: open
-Part: 2
+Class: B
+Group: 10
 Summary: If a bucket takes a root's save but never answers, and the run is taken over meanwhile, a command on an engine can run beside its next attempt until the root sends that save again, 10 s later.
 
 - **Found by** a model, which tried the fix of [unanswered-save-hides-fence](unanswered-save-hides-fence.md) on real processes, with MinIO.

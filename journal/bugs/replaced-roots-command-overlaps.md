@@ -1,7 +1,8 @@
 # replaced-roots-command-overlaps
 
 Status: open
-Part: 2
+Class: B
+Group: 10
 Summary: A command on the root itself, even a `live` one, can run beside its next attempt when the root is replaced while it lives. That lasts for up to a lease if the run never asked for an engine. A replaced root that wakes also starts such a command again for a moment.
 
 - **Found by** [a check of take-overs](../promise-check-of-take-overs.md). It is older than pulses. No `once` command repeated.

@@ -1,7 +1,8 @@
 # reports-miscount-retries-and-suites
 
 Status: open
-Part: 3
+Class: A
+Group: 12
 Summary: A test that passed on a retry counts as failed, if its tool lists each try. An error of a whole suite doesn't count at all.
 
 - **Found by** a model.

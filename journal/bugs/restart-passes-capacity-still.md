@@ -1,7 +1,8 @@
 # restart-passes-capacity-still
 
 Status: open
-Part: 3
+Class: B
+Group: 19
 Summary: An orchestrator restarts while a host and the root on it are away for 6 s, which is within the lease. It grants their capacity to another run, so twice as many engines work as `--capacity` allows.
 
 - **Found by** a model.

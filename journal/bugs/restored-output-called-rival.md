@@ -1,7 +1,8 @@
 # restored-output-called-rival
 
 Status: open
-Part: 3
+Class: C
+Group: 22
 Summary: A step that puts an earlier run's file back at one of this run's paths, with `mv` or `cp -a`, fails the run with "another run has replaced".
 
 - **Found by:** a model, from a gap that the fix of [swapped-folder-called-rival](swapped-folder-called-rival.md) left.

@@ -1,7 +1,8 @@
 # revived-upload-unnoticed-behind-proxy
 
 Status: open
-Part: 3
+Class: A
+Group: 16
 Summary: Behind a proxy that hides SeaweedFS's name, an upload that is aborted while its first part is on the way appears with the right bytes, but without its mode and time (from reading, not yet shown).
 
 - **Found by** a model, fixing a related bug.

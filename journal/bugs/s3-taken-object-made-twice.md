@@ -1,7 +1,8 @@
 # s3-taken-object-made-twice
 
 Status: open
-Part: 3
+Class: A
+Group: 16
 Summary: If a root dies before it has noted that the store completed an object, and a reader takes that away, `resume` makes it a second time, with the same bytes.
 
 - **Found by:** a model, from a gap that the fix of [s3-taken-object-revokes-commit](s3-taken-object-revokes-commit.md) left.

@@ -1,7 +1,8 @@
 # same-path-large-input-deadlock
 
 Status: open
-Part: 3
+Class: B
+Group: 18
 Summary: Two runs with `same_path` steps can wait for one another if the input that waits is over half of the free disk. One then ends as `over_limit` at its `--deadline`, though both could have finished.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # sandbox-loses-jumbo-datagram
 
 Status: open
-Part: 3
+Class: C
+Group: 13
 Summary: On a network with jumbo frames, a sandbox loses a UDP answer of over 1,500 bytes that came in one packet, until its sender has learnt the smaller size. TCP isn't affected.
 
 - **Found by** a model, in private networks.

@@ -1,7 +1,8 @@
 # saved-items-tests-miss-their-subject
 
 Status: open
-Part: 3
+Class: D
+Group: 25
 Summary: The two tests of very many saved items pass whether an `each` remembers all of its items or none. They check only the memory and the outputs.
 
 - **Found by** a model, which made `remembers_items` always true for `saved_items_are_forgotten_if_nothing_reads_their_results`, and always false for

@@ -1,7 +1,8 @@
 # service-grace-counts-log-wait
 
 Status: open
-Part: 3
+Class: B
+Group: 20
 Summary: A service that logs as it stops is killed, and fails its step, if the root is paused for longer than `--grace` just then.
 
 - **Found by** a model, as what remains of [ready-counts-log-wait](ready-counts-log-wait.md).

@@ -1,7 +1,8 @@
 # shared-tar-file-changed
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: Items that only read their `shared` files with `tar c` fail with "file changed as we read it" whenever another item starts or ends on that engine.
 
 - **Found by** a model, testing the language.

@@ -1,7 +1,8 @@
 # shell-copy-differs
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: In `offshoot shell`, hard links are separate files, folders have mode 700, and absolute links into the working folder dangle.
 
 - **Found by** a model.

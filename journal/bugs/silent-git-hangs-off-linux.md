@@ -1,7 +1,8 @@
 # silent-git-hangs-off-linux
 
 Status: open
-Part: 2
+Class: B
+Group: 20
 Summary: On systems other than Linux, a silent Git server can still hang a run. Known from the code only.
 
 - **Found by** a model, fixing [git-ssh-waits-for-ever](git-ssh-waits-for-ever.md), of which this is what is left.

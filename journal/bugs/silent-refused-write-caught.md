@@ -1,6 +1,9 @@
 # silent-refused-write-caught
 
-Status: limit
+Status: open
+Class: A
+Group: 20
+Summary: A command that reserves more room than the scratch disk has, in one request, fails in a way that `try` takes for its own fault.
 
 - **Found by** a model, as what remains of [large-refused-write-caught](large-refused-write-caught.md).
 - **How it showed.** A command reserves more room than the scratch disk has, in one request. `try` takes that for its own
@@ -10,3 +13,4 @@ Status: limit
   [full-scratch-leaves-no-trace](full-scratch-leaves-no-trace.md).
 - **Why it stays.** The kernel keeps no record of a refused write, and the words of a log are no evidence: see [log-text-ends-run](log-text-ends-run.md).
 - **Offered.** `disk`, which reserves the room.
+- **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.

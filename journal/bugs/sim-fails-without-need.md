@@ -1,7 +1,8 @@
 # sim-fails-without-need
 
 Status: open
-Part: 2
+Class: B
+Group: 23
 Summary: A few simulator seeds in 100,000 loop or fail without need, with scarce engines, a very small spool or a disk that loses many pages.
 
 Found by a model, with the simulator. The recorded seed, 201013782, now passes.

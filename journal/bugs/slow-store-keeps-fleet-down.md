@@ -1,7 +1,8 @@
 # slow-store-keeps-fleet-down
 
 Status: open
-Part: 2
+Class: B
+Group: 10
 Summary: If a service's bucket gets more requests than it can answer, thousands of roots on hosts lose their leases and are replaced, which keeps it overloaded. Some runs fail by `--attempts`. Keep `--concurrency` within what the store can serve.
 
 - **Found by** [a trial with 10,000 open runs](../ten-thousand-open.md#the-first-trial-collapsed), which asked three times what its store could do. No answer was seen to be wrong, but most runs weren't followed to their ends.

@@ -1,7 +1,8 @@
 # small-disks-take-reserved-room
 
 Status: open
-Part: 3
+Class: B
+Group: 20
 Summary: A host reserves only the `disk` that an engine asks for, but gives it a file system that takes over 1.1 GiB more. So idle engines that asked for 10 MiB each use up the room that a large one was granted, and its command fails.
 
 - **Found by** a model.

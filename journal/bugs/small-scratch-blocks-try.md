@@ -1,7 +1,8 @@
 # small-scratch-blocks-try
 
 Status: open
-Part: 3
+Class: C
+Group: 20
 Summary: The scratch disk has 900 MiB free, and nothing is written to it. A `grep` that finds nothing, with `check: [0, 1]`, ends the run as `over_limit`.
 
 - **Found by** a model.

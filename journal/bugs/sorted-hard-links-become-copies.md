@@ -1,7 +1,8 @@
 # sorted-hard-links-become-copies
 
 Status: open
-Part: 3
+Class: A
+Group: 21
 Summary: Hard links that a `sort_by` puts before their first name, or whose first name a `filter` drops, are saved and packed as separate copies, though they stay together. Exit 0.
 
 - **Found by** a model.

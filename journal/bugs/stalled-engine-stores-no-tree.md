@@ -1,7 +1,8 @@
 # stalled-engine-stores-no-tree
 
 Status: open
-Part: 3
+Class: C
+Group: 15
 Summary: On a stalled machine, a run can end with its kept files missing from the host's store.
 
 - **Found by** a model, running tests with stalled threads.

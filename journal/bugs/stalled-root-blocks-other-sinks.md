@@ -1,7 +1,8 @@
 # stalled-root-blocks-other-sinks
 
 Status: open
-Part: 2
+Class: B
+Group: 22
 Summary: A root with its state in a bucket stands still with the lock of a local `write`, `write_files` or `append`. A successor on the same disk waits for it, and then fails (from reading).
 
 - **Found by** a model, fixing [the same for rolling sinks](stalled-root-blocks-rolling-sink.md). It hasn't been shown.

@@ -1,7 +1,8 @@
 # state-passes-spool
 
 Status: open
-Part: 3
+Class: B
+Group: 23
 Summary: A `try` saves and tests a build of 200 MiB, and its outcome starts a command. The state folder takes a whole copy, although `--spool` is 16 MiB.
 
 - **Found by** a model.

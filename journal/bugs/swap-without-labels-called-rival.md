@@ -1,7 +1,8 @@
 # swap-without-labels-called-rival
 
 Status: open
-Part: 3
+Class: C
+Group: 22
 Summary: On a disk that has neither extended attributes nor change times, a deployment that swaps its finished folder with the live one fails from its second run on, with "another run or program has replaced". With change times it can still, for a file that was written and published in one tick of the clock.
 
 - **Found by:** a model, testing the fixes of 0.2.0.

@@ -1,7 +1,8 @@
 # syncs-run-out-of-descriptors
 
 Status: open
-Part: 2
+Class: C
+Group: 22
 Summary: Under `ulimit -n 128` with stalled threads, a run of 130 commands with large `keep` files ended as `over_limit`, with "can't sync …: Too many open files", in 3 of 8 turns.
 
 - **Found by** a fixer, who looped tests with stalled threads.

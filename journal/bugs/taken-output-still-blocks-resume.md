@@ -1,7 +1,8 @@
 # taken-output-still-blocks-resume
 
 Status: open
-Part: 2
+Class: B
+Group: 22
 Summary: A reader takes away a file of an unpacked archive once it has appeared, and the root is killed before it has made a hard link to that file. No `resume` gets on.
 
 - **Found by** a model.

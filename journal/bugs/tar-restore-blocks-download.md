@@ -1,7 +1,8 @@
 # tar-restore-blocks-download
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: A data folder is backed up and restored with plain `tar` while a run waits for an approval. The run succeeds, but every download is refused, saying that a file which is there and intact "isn't here as the run wrote it".
 
 - **Found by** an independent tester of the operator's tools.

@@ -1,7 +1,8 @@
 # thaw-log-repeats-or-gaps
 
 Status: open
-Part: 3
+Class: A
+Group: 12
 Summary: A root is killed while a command logs. After the thaw, a piece of its log is there twice, with no mark.
 
 - **Found by** a model.

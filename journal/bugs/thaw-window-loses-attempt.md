@@ -1,7 +1,8 @@
 # thaw-window-loses-attempt
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: A root is killed, and its successor is killed while it takes the dormant engine over. The frozen `once` command is healthy, but the third root cannot thaw it, and the run fails.
 
 - **Found by** a model.

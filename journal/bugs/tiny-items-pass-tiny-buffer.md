@@ -1,7 +1,8 @@
 # tiny-items-pass-tiny-buffer
 
 Status: open
-Part: 2
+Class: B
+Group: 9
 Summary: In the simulator, with a buffer of 64 bytes and a spool of at most 400, thousands of 5-byte items can take an engine past its memory bound.
 
 - **Found by** a model, with the story `remade_output_goes_on_when_a_stretch_ends_with_a_short_batch_to_another_engine` changed to `prelude=20000` and

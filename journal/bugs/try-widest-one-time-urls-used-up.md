@@ -1,7 +1,8 @@
 # try-widest-one-time-urls-used-up
 
 Status: open
-Part: 3
+Class: C
+Group: 23
 Summary: An `each` that reads one-time URLs inside a `try` fails the run with 410 if it is wider than `--memory` has MiB.
 
 - **Found by:** a model, from a gap that the fix of [try-many-one-time-urls-used-up](try-many-one-time-urls-used-up.md) left.

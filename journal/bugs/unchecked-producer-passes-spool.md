@@ -1,7 +1,8 @@
 # unchecked-producer-passes-spool
 
 Status: open
-Part: 3
+Class: C
+Group: 23
 Summary: A `check: false` producer larger than `--spool` ends as `over_limit` where a checked one succeeds.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # unlabelled-retain-fails-at-edit
 
 Status: open
-Part: 3
+Class: C
+Group: 22
 Summary: On a disk without extended attributes, `sed -i` on a file that `write_files(retain:)` has shown fails the run. In 0.3.0, and on other disks, the run goes on and the file stays.
 
 - **Found by** a model, testing the fix of `unlabelled-retain-misses-rival`.

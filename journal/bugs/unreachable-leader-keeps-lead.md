@@ -1,7 +1,8 @@
 # unreachable-leader-keeps-lead
 
 Status: open
-Part: 3
+Class: B
+Group: 19
 Summary: A firewall cuts the leading orchestrator off from all runs and hosts, but not from its bucket. It stays the leader, so runs end as `no_engine` beside a healthy standby. Needs nft.
 
 - **Found by** a model.

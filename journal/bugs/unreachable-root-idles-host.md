@@ -1,7 +1,8 @@
 # unreachable-root-idles-host
 
 Status: open
-Part: 3
+Class: B
+Group: 19
 Summary: One run's engines can't reach its root. The healthy host that started them counts as failing for as long as that run goes on trying, so another run waits for a full host instead, and ends as `no_engine` beside an empty one.
 
 - **Found by** a model.

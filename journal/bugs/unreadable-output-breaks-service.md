@@ -1,7 +1,8 @@
 # unreadable-output-breaks-service
 
 Status: open
-Part: 2
+Class: B
+Group: 21
 Summary: A service that isn't root can't deliver a tree with a file or folder that its owner can't read, such as `etc/shadow` with mode 0, although `write_files` saves it. With state in a bucket the run fails, and otherwise its download does.
 
 - **Found by** a model.

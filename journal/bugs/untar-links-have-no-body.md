@@ -1,7 +1,8 @@
 # untar-links-have-no-body
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: A `filter` or `batches` that parts a hard link from its file fails the run.
 
 - **Found by** a model, from the manual's caveats.

@@ -1,7 +1,8 @@
 # untraced-seeds
 
 Status: open
-Part: 2
+Class: B
+Group: 23
 Summary: Three simulator seeds that hung on earlier builds now pass with no known cause, and 24 real runs that ended as `over_limit` were never checked.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # upload-parent-blocks-output
 
 Status: open
-Part: 3
+Class: C
+Group: 21
 Summary: `tree` is read-only and `tree/out` is writable. With `--upload tree/src`, a service that isn't root fails to write `tree/out/f`, which `run` can. Needs root.
 
 - **Found by** a model, testing the fixes of secrets, tokens and isolation.

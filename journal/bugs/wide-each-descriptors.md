@@ -1,7 +1,8 @@
 # wide-each-descriptors
 
 Status: open
-Part: 3
+Class: C
+Group: 22
 Summary: Each waiting sink holds a descriptor. With a limit of 1,024, an `each` of width 1,200 that saves a file in each item ends as `over_limit`, where it could just take longer.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # wide-input-loses-engines
 
 Status: open
-Part: 2
+Class: B
+Group: 9
 Summary: Two runs of 5,000 engines collapsed for a reason that wasn't traced. Try the most that one machine holds.
 
 - **Found by** a model.

@@ -1,7 +1,8 @@
 # wide-storm-costs-root-cpu
 
 Status: open
-Part: 3
+Class: C
+Group: 9
 Summary: With little memory, a very wide `each` costs the root several times the processor time of a narrow one, and may reach its `--timeout`.
 
 - **Found by** a model.

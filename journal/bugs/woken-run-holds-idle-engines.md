@@ -1,7 +1,8 @@
 # woken-run-holds-idle-engines
 
 Status: open
-Part: 3
+Class: C
+Group: 19
 Summary: A run that is woken after an approval can hold as many idle engines as its finished items had.
 
 - **How it showed.** Two items ran `on engine()` on a host, and their root was killed once. They finished, and the run gave up its place for an approval. After the answer one

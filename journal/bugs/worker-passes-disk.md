@@ -1,7 +1,8 @@
 # worker-passes-disk
 
 Status: open
-Part: 3
+Class: A
+Group: 20
 Summary: A worker's last item writes 30 MB under `disk: 10MiB`, with exit 0.
 
 - **Found by** a model.

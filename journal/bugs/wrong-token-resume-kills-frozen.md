@@ -1,7 +1,8 @@
 # wrong-token-resume-kills-frozen
 
 Status: open
-Part: 3
+Class: B
+Group: 11
 Summary: A `resume` that the orchestrator refuses for its token gives up every frozen command. The next one, with the right token, can't thaw a healthy `once` command, and fails.
 
 - **Found by** a model.

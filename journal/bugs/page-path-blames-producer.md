@@ -1,0 +1,9 @@
+# page-path-blames-producer
+
+Status: open
+Class: A
+Group: 14
+Summary: The critical path gives a slow reader's time to its producer, which was only blocked on its output.
+
+- **Found by** a model, on 0.5.0.
+- **Test.** None yet.

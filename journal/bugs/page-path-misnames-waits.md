@@ -1,0 +1,9 @@
+# page-path-misnames-waits
+
+Status: open
+Class: A
+Group: 14
+Summary: The critical path calls some waits for an engine or an approval "before the run was resumed" or "after the last command". Its links may open another item's or attempt's log.
+
+- **Found by** a model, on 0.5.0.
+- **Test.** None yet.

@@ -1,0 +1,10 @@
+# usage-drops-unseen-time
+
+Status: open
+Class: A
+Group: 12
+Summary: Engine time after a root's death, or under a `resume` by hand, is counted by nobody: 95 s against the orchestrator's 115.
+
+- **Found by** a model, on 0.5.0.
+- **More** is in [rule-page](../rule-page.md).
+- **Test.** None yet.
