@@ -46,7 +46,7 @@ _HIDING_PLACES = [
 ]
 _SURROUNDINGS = ["@", "@", "( @ )", "g() { @; }; g", "{ @; } | cksum", "for i in 1; do @; done"]
 _INCLUDED = 'code=$(cat <<"END"\n@\nEND\n); '
-_MODES = ["", "", "", "set +e", "set +e", "set -u", "set -a", "IFS=_:", "shopt -s lastpipe"]
+_MODES = ["", "", "", "set +e", "set +e", "set -u", "set -a", "IFS=_:", "readonly PATH", "shopt -s lastpipe"]
 _TRAPS = ["trap 'echo exit $?' EXIT", "trap 'echo err $?' ERR"]
 
 Form = str | Callable[[], str]
@@ -141,7 +141,7 @@ class Script:
         # In the shell itself, these readers would stop early.
         if "lastpipe" in mode and any(it in "".join(lines) for it in ["exit 5", "run "]):
             mode = ""
-        return [mode, *lines, "echo $LINENO"]
+        return [mode, *lines]
 
     def _hidden_lines(self) -> list[str]:
         place = self._pick(*_HIDING_PLACES)

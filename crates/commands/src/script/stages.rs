@@ -19,15 +19,15 @@ pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin rea
     -c 268435456 >/dev/null 2>&1 || :; }; ";
 
 /// What a process of ours starts with. The script may have functions with the names of built-ins.
-const OWN_PROCESS: &str =
-    "builtin set +eux; IFS=' '; builtin trap - ERR DEBUG RETURN; builtin unset TMOUT || builtin :; ";
+const OWN_PROCESS: &str = "builtin set +eux; builtin unset IFS TMOUT; builtin trap - ERR DEBUG RETURN; ";
 
 /// Copies its input to descriptor 4, and exits if that ends. Like a pipe, it is deaf to signals. `cat` finds out that its
 /// reader has gone only by writing, and its writer may be silent for good, so the shell looks each second. Descriptor 3 ends
 /// when `cat` does. Before 4.4, bash can't wait for a substitution.
-const COPY: &str = "_sh_deaf=\"HUP INT QUIT USR1 USR2 ALRM TERM\" PATH=/usr/bin:/bin:$PATH; builtin trap \"\" $_sh_deaf; \
-    if ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] < 404)); then command cat >&4; else \
-    exec 3< <(builtin trap \"\" $_sh_deaf; exec cat 3>&1 >&4); \
+const COPY: &str = "_sh_deaf=(HUP INT QUIT USR1 USR2 ALRM TERM); builtin trap \"\" \"${_sh_deaf[@]}\"; \
+    _sh_cat=/bin/cat; [[ -x $_sh_cat ]] || _sh_cat=$(command -pv cat || builtin echo cat); \
+    if ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] < 404)); then command \"$_sh_cat\" >&4; else \
+    exec 3< <(builtin trap \"\" \"${_sh_deaf[@]}\"; exec \"$_sh_cat\" 3>&1 >&4); \
     until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done; \
     builtin wait $!; fi 2>/dev/null && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
 

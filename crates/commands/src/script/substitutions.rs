@@ -27,7 +27,7 @@ const PRELUDE: &str = concat!(
 
 /// An exported function has no note to write.
 pub(super) const NOTE: &str = "[[ ! ${_sh_note-} ]] || builtin echo $_sh_status >> \"$_sh_note\" \
-    || [[ -s $_sh_note ]] || PATH=/usr/bin:/bin:$PATH command dd of=\"$_sh_note\" bs=1 seek=1 </dev/null 2>/dev/null || :; ";
+    || [[ -s $_sh_note ]] || command \"$(command -pv dd || builtin echo dd)\" of=\"$_sh_note\" bs=1 seek=1 </dev/null 2>/dev/null || :; ";
 pub(super) const SIGNAL: &str = "[[ ! ${_sh_note-} ]] || builtin kill -URG ${_sh_nearest-} $$ || :; ";
 
 /// Follows a command with a [`Role::Assigned`] or a [`Role::Worker`].

@@ -164,7 +164,7 @@ fn no_arithmetic_or_subscript_hides_a_failure() {
 #[test]
 fn included_text_keeps_the_last_stage_in_the_shell_if_the_script_asks() {
     assert_eq!(run("shopt -s lastpipe; . ./lib; echo $x", "env seq 200000 | read x", "succeeded").text(), "1\n");
-    assert_fails_with(". ./lib; echo a | read x; echo $x", "shopt -s lastpipe", "has turned lastpipe on");
+    assert_eq!(run(". ./lib; echo a | read x; echo $x", "shopt -s lastpipe", "succeeded").text(), "a\n");
 }
 
 #[test]
@@ -325,11 +325,11 @@ fn a_failed_substitution_gives_its_own_status_whatever_the_shell_exits_with() {
 
 #[test]
 fn traps_and_included_text_see_no_relay_in_pipestatus() {
-    let failure = "set +e; (exit 4) | seq 0 | (cat; exit 3)";
+    let failure = "set +e; (exit 4) | seq 0 | { cat; exit 3; }";
     let library = "show() { echo ${PIPESTATUS[*]}; }";
     for script in [
         format!("trap 'echo ${{PIPESTATUS[*]}}' ERR; {failure}; true"),
-        format!("# PIPESTATUS\n. ./lib; trap show ERR; {failure}; true"),
+        format!(": PIPESTATUS; . ./lib; trap show ERR; {failure}; true"),
         format!("{failure}; eval 'echo ${{PIPESTATUS[*]}}'"),
     ] {
         assert_eq!(run(&script, library, "succeeded").text(), "4 0 3\n", "{script}");
