@@ -164,7 +164,7 @@ fn no_arithmetic_or_subscript_hides_a_failure() {
 #[test]
 fn included_text_keeps_the_last_stage_in_the_shell_if_the_script_asks() {
     assert_eq!(run("shopt -s lastpipe; . ./lib; echo $x", "env seq 200000 | read x", "succeeded").text(), "1\n");
-    assert_fails_with(". ./lib; echo a | read x; echo $x", "shopt -s lastpipe", "has turned lastpipe on");
+    assert_eq!(run(". ./lib; echo a | read x; echo $x", "shopt -s lastpipe", "succeeded").text(), "a\n");
 }
 
 #[test]
@@ -316,4 +316,23 @@ fn a_process_that_prints_without_end_after_the_exit_fails_the_step() {
         let body = format!("sh('''{script}''') | sha256() | bytes() | stdout()");
         Folder::new().start_body(&body, "--grace 300ms").ends("failed").assert_says("`yes` still held its `stdout`");
     }
+}
+
+#[test]
+fn a_failed_substitution_gives_its_own_status_whatever_the_shell_exits_with() {
+    assert_eq!(run("trap 'exit 2' EXIT; cat <(exit 4)", "", "failed").outcome["exit_code"], 4);
+}
+
+#[test]
+fn traps_and_included_text_see_no_relay_in_pipestatus() {
+    let failure = "set +e; (exit 4) | seq 0 | { cat; exit 3; }";
+    let library = "show() { echo ${PIPESTATUS[*]}; }";
+    for script in [
+        format!("trap 'echo ${{PIPESTATUS[*]}}' ERR; {failure}; true"),
+        format!(": PIPESTATUS; . ./lib; trap show ERR; {failure}; true"),
+        format!("{failure}; eval 'echo ${{PIPESTATUS[*]}}'"),
+    ] {
+        assert_eq!(run(&script, library, "succeeded").text(), "4 0 3\n", "{script}");
+    }
+    assert_fails_with(&format!(". ./lib; {failure}; show"), library, "name PIPESTATUS in the script too");
 }
