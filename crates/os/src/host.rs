@@ -54,7 +54,9 @@ pub fn own_program() -> std::io::Result<PathBuf> {
 /// the copy that is running.
 pub fn follow_program(program: impl AsRef<OsStr>) -> PathBuf {
     const RUNNING: &str = "/proc/self/exe";
-    let (program, Ok(running)) = (program.as_ref(), std::fs::read_link(RUNNING)) else { return program.as_ref().into() };
+    let (program, Ok(running)) = (program.as_ref(), std::fs::read_link(RUNNING)) else {
+        return program.as_ref().into();
+    };
     let is_renamed = OWN_PROGRAM.get().is_some_and(|first| first == program && *first != running);
     let (asked, running) = (program.as_encoded_bytes(), running.as_os_str().as_encoded_bytes());
     let is_gone = running.strip_suffix(b" (deleted)").is_some_and(|former| asked == former || asked == running);

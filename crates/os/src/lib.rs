@@ -45,7 +45,8 @@ pub use files::{
 pub use handle::PathHandle;
 pub use heap::{Allocator, Heap, Thrift, tune_allocator};
 pub use host::{
-    become_program, follow_program, has_mount_below, is_root_on_linux, keep_to_itself, own_program, usable_memory_bytes, user_signal,
+    become_program, follow_program, has_mount_below, is_root_on_linux, keep_to_itself, own_program,
+    usable_memory_bytes, user_signal,
 };
 pub use locks::{NameLock, try_lock_advisory, try_lock_apart, unlock_advisory, unlock_apart};
 pub use machine::{boot_id, disk_temp_dir, host_name, is_own_file, own_process_group, total_memory_bytes};

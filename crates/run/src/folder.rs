@@ -59,5 +59,10 @@ pub fn remove_run_but(state: &Path, spared: &[&str]) {
         let path = local(state).join(name);
         offshoot_filetree::remove_tree(&path).is_ok()
     };
-    _ = STATE_NAMES.into_iter().chain([APPROVALS, GROUP, MOVED]).rev().filter(|name| !spared.contains(name)).all(is_gone);
+    _ = STATE_NAMES
+        .into_iter()
+        .chain([APPROVALS, GROUP, MOVED])
+        .rev()
+        .filter(|name| !spared.contains(name))
+        .all(is_gone);
 }

@@ -2,8 +2,8 @@
 
 mod approval;
 
-use offshoot_builtins::own_run::{self, OWN_RUN};
 use crate::error::Error;
+use offshoot_builtins::own_run::{self, OWN_RUN};
 use offshoot_graph::Program;
 use offshoot_run::Record;
 use offshoot_run::approvals::Approvals;
@@ -39,7 +39,9 @@ pub fn attach(store: &Arc<Store>, state: &Path, program: &Program) -> Result<(),
         return Ok(());
     }
     let last = store.last_mark().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
-    Approvals::of(state).forget_after(last).map_err(|error| Error::invalid(format!("cannot use the run's approvals: {error}")))
+    Approvals::of(state)
+        .forget_after(last)
+        .map_err(|error| Error::invalid(format!("cannot use the run's approvals: {error}")))
 }
 
 impl own_run::OwnRun for OwnRun {

@@ -61,7 +61,8 @@ pub fn first(db: &dyn Db, team: &str, group: &str) -> Result<Option<String>> {
 
 /// The run that has its group's turn, or had it last.
 pub fn holder(db: &dyn Db, Row { run, .. }: &Row) -> Result<Option<Row>> {
-    let sql = "SELECT * FROM runs WHERE team = ?1 AND group_name = ?2 AND superseded_by IS NULL ORDER BY number LIMIT 1";
+    let sql =
+        "SELECT * FROM runs WHERE team = ?1 AND group_name = ?2 AND superseded_by IS NULL ORDER BY number LIMIT 1";
     Ok(rows::all(db, sql, values![run.team, run.group])?.pop())
 }
 

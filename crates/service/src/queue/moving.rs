@@ -7,8 +7,8 @@
 use super::database::{Database, Db, Record, from_json, values};
 use super::rows::{self, Row};
 use super::{Queue, groups, labels, opening, tallies};
-use crate::outputs::receipt;
 use crate::model::{Run, RunStatus, Submission};
+use crate::outputs::receipt;
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result, blocking};
 use futures::{StreamExt, TryStreamExt, stream};

@@ -38,7 +38,8 @@ pub async fn tell_states(queue: Arc<Queue>) {
 /// The latest go first. Gives the number of the last that it has told.
 async fn tell_some(queue: &Arc<Queue>, before: i64) -> Result<Option<i64>> {
     let read = move |db: &dyn Db| {
-        let sql = "SELECT * FROM runs WHERE number < ?1 AND group_name IS NOT NULL AND status != 'succeeded' AND turns > 0
+        let sql =
+            "SELECT * FROM runs WHERE number < ?1 AND group_name IS NOT NULL AND status != 'succeeded' AND turns > 0
             AND home = '' ORDER BY number DESC LIMIT ?2";
         let with_holder = |row: Row| Ok((groups::holder(db, &row)?, row));
         rows::all(db, sql, values![before, BATCH_RUNS_MAX])?.into_iter().map(with_holder).collect::<Result<Vec<_>>>()

@@ -94,8 +94,12 @@ impl Noted {
 
     /// Or else the database that one of them belongs to would pass for the original.
     pub fn remove_others(&self, data: &Path) -> Result {
-        let mut others = files_in(data, FOLDER).filter(|file| !file.ends_with(&self.name) && !file.ends_with(&self.last_name));
-        others.try_for_each(fs::remove_file).and_then(|()| outdate_those_of_runs(data)).map_err(Error::cannot("seal the queue"))
+        let mut others =
+            files_in(data, FOLDER).filter(|file| !file.ends_with(&self.name) && !file.ends_with(&self.last_name));
+        others
+            .try_for_each(fs::remove_file)
+            .and_then(|()| outdate_those_of_runs(data))
+            .map_err(Error::cannot("seal the queue"))
     }
 
     /// It is to be saved, and then [renamed](Self::rename). If the seal has gone, the next start finds a copy in any case.
@@ -139,7 +143,8 @@ fn unsealed_copy_time(db: &dyn Db, data: &Path) -> Result<Option<f64>> {
     };
     // Outside a group, a state's own seal holds back what must not be repeated.
     let open = db.column::<String>("SELECT id FROM runs WHERE finished_at IS NULL AND group_name IS NOT NULL", &[])?;
-    let has_copied_state = |id: &String| offshoot_storage::is_copied_state(&RunFolder::in_service(data, id).local_state);
+    let has_copied_state =
+        |id: &String| offshoot_storage::is_copied_state(&RunFolder::in_service(data, id).local_state);
     if files_in(data, RUNS_FOLDER).any(differs) || open.iter().any(has_copied_state) {
         return Ok(Some(f64::MAX));
     }

@@ -47,7 +47,14 @@ pub struct BucketOutlet {
 impl BucketOutlet {
     pub fn new(url: &ObjectUrl, sink: u64, is_tree: bool) -> Result<Self> {
         let target = if is_tree { Object::at(url)? } else { Object::exactly_at(url)? };
-        Ok(Self { sink, target, is_tree, etags: Mutex::default(), is_state_a_copy: None, first_versions: HashMap::new() })
+        Ok(Self {
+            sink,
+            target,
+            is_tree,
+            etags: Mutex::default(),
+            is_state_a_copy: None,
+            first_versions: HashMap::new(),
+        })
     }
 
     fn object(&self, record: &Record) -> Result<Object> {

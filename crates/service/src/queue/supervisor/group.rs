@@ -127,9 +127,11 @@ async fn outlast(queue: &Queue, id: &str, supersedes: bool) {
 /// Whether the state's last root has neither said that it has ended, nor been seen out by this queue.
 async fn is_held(queue: &Queue, id: &str, state: &str) -> bool {
     if !reports::is_url(state) {
-        let look = |state: &str| Ok(is_last_root_by_hand(state.as_ref()) && offshoot_run::is_interrupted(state.as_ref()));
+        let look =
+            |state: &str| Ok(is_last_root_by_hand(state.as_ref()) && offshoot_run::is_interrupted(state.as_ref()));
         return on_state(state, look).await;
-    } else if on_state(state, |state| is_held_by_hand(state).map_err(Error::cannot("look for a run's last root"))).await {
+    } else if on_state(state, |state| is_held_by_hand(state).map_err(Error::cannot("look for a run's last root"))).await
+    {
         return true;
     }
     let last = |state: &str| Term::last(state).map_err(Error::cannot("look for a run's last root"));

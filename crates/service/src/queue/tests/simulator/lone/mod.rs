@@ -81,7 +81,10 @@ impl World {
     fn note_deployment(&self, id: &str, is_in_group: bool) {
         self.tell(format!("{id} deploys"));
         let mut deployed = self.deployed.borrow_mut();
-        assert!(deployed.insert(id.into(), is_in_group).is_none() || id.contains("plain"), "a `once` command ran twice");
+        assert!(
+            deployed.insert(id.into(), is_in_group).is_none() || id.contains("plain"),
+            "a `once` command ran twice"
+        );
         let is_after_later = deployed.iter().any(|(other, is_in_group)| *is_in_group && **other > *id);
         assert!(!(is_in_group && is_after_later), "a group went backwards");
     }

@@ -35,7 +35,13 @@ pub async fn keep_asking(world: Rc<World>) {
 
 fn submit(world: &World, site: &Site, number: u32) {
     let (is_in_group, asks, supersedes) = (world.one_in(2), world.one_in(4), world.one_in(2));
-    let kind = if !is_in_group { "" } else if world.one_in(2) { "group" } else { "groupplain" };
+    let kind = if !is_in_group {
+        ""
+    } else if world.one_in(2) {
+        "group"
+    } else {
+        "groupplain"
+    };
     let id = format!("{number:03}{kind}{}", if asks { "asks" } else { "" });
     world.tell(format!("{id} is submitted{}", if is_in_group && supersedes { ", and supersedes" } else { "" }));
     let noted_number = site.note().members().unwrap().pop().map_or(0, |latest| latest.number);

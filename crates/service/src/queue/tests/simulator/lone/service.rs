@@ -29,7 +29,13 @@ impl Site {
 
 pub fn place(site: &Site, row: &Row) -> Option<Place> {
     let member = Member { number: row.group_number, id: row.run.id.clone() };
-    Some(Place { group: row.run.group.clone()?, note: site.note(), member, earlier_note: None, is_in_doubt: row.may_have_begun })
+    Some(Place {
+        group: row.run.group.clone()?,
+        note: site.note(),
+        member,
+        earlier_note: None,
+        is_in_doubt: row.may_have_begun,
+    })
 }
 
 pub fn stop(site: &Site) {
