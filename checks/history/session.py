@@ -1,6 +1,7 @@
 """One run of the product in the current folder, through all of its roots."""
 
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -73,6 +74,11 @@ class Session:
 
     def finish(self) -> None:
         """Whatever follows the last fault's last root."""
+        said = "".join(event.get("message") or "" for event in self.root.events[-1:])
+        if self.root.exit_code == 2 and "may have been saved since" in said and not self.history.rules.once:
+            names = re.findall(r"--again '([^']*)'", said)
+            self._launch(["resume", self.history.state, *(f"--again={name}" for name in names)], False)
+            self.await_root()
         if "live" in self.history.traits and self.root.exit_code == 1:
             part = "lowered/work" if "dormant" in self.history.traits else "work"
             self._launch(["resume", self.history.state, f"--again={part}"], False)

@@ -12,5 +12,5 @@ serve; submit 1; until_ '[ -e began ]'; stop; until_ 'rm -rf backup; cp -a .offs
 submit 1 --wait && submit 2 --wait || exit 99
 stop; rm -rf .offshoot/service/{runs,queue.db?*}; cp -a backup/. .offshoot; serve; submit 1 --wait
 echo "expected version 2 to stay; got $(cat site)"; [ "$(cat site)" = 2 ] && grep -q 'is a copy' said || exit 1
-"$OFFSHOOT" submit --resume "$(ls backup/service/runs)" --wait 2> said
+"$OFFSHOOT" submit --resume "$(ls backup/service/runs)" --again group:site --wait 2> said
 echo "expected the resume to be superseded; got version $(cat site)"; [ "$(cat site)" = 2 ] && grep -q superseded said

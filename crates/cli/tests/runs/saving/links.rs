@@ -33,7 +33,7 @@ fn a_restored_folder_does_not_replace_its_runs_link() {
     write_main(&folder, "main.flow", &format!(r#"{made}.files | write_files("out")"#));
     let script =
         "offshoot run main.flow --state state && exit 1; cp -a state backup; echo one > go; offshoot resume state
-        echo two > go; offshoot resume backup || echo $?; readlink out/link";
+        echo two > go; offshoot resume backup --again write_files --lease 1s || echo $?; readlink out/link";
     assert_eq!(shell(&folder, script), "4\none");
 }
 

@@ -61,7 +61,7 @@ fn an_older_copy_of_the_state_prints_nothing_until_it_is_given_an_offset() {
                 {restore}; touch 2
                 offshoot resume state 2> said || echo $?
                 offshoot resume state --stdout-offset $(wc -c < got) || echo $?
-                head -c $known got; offshoot resume state --stdout-offset $known"#
+                head -c $known got; offshoot resume state --stdout-offset $known --again stdout --lease 1s"#
             );
             assert_eq!(shell(&folder, &script), "2\n2\n0\n1\n2", "{restore}, {backed_up}");
             assert!(folder.text("said").contains("is a copy"));

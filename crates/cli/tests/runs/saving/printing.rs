@@ -23,12 +23,12 @@ fn restored() -> Folder {
 
 #[test]
 fn a_restored_folder_compares_what_the_file_already_has() {
-    assert_eq!(shell(&restored(), "offshoot resume state >> log; cat log"), "a\nb\nc\nd");
+    assert_eq!(shell(&restored(), "offshoot resume state --again stdout --lease 1s >> log; cat log"), "a\nb\nc\nd");
 }
 
 #[test]
 fn a_restored_folder_adds_nothing_to_a_file_that_it_contradicts() {
-    let script = "echo X > 2; offshoot resume state >> log || echo $?; cat log";
+    let script = "echo X > 2; offshoot resume state --again stdout --lease 1s >> log || echo $?; cat log";
     assert_eq!(shell(&restored(), script), "4\na\nb\nc");
 }
 

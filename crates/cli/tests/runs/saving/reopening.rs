@@ -49,7 +49,7 @@ fn a_refused_copy_leaves_the_live_roots_empty_staging_file() {
     run.until_held("main", 1);
     run.status_where("it stages", |status| status["outputs"][0]["staging"].is_string());
     shell(&folder, &format!("cp -a {} copy", run.state));
-    folder.resume("copy", "").exits().assert_says("another root");
+    folder.resume("copy", "--again write").exits().assert_says("another root");
     folder.release("main");
     run.succeeds();
 }
