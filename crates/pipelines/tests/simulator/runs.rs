@@ -1,6 +1,6 @@
 //! The runs of a program that tests and deploys only what has changed, and what must hold of them.
 
-use crate::forge::MAIN;
+use crate::forge::{MAIN, ODD_TAG};
 use crate::world::{Run, Scene};
 use offshoot_pipelines::{Claim, Kind, State, Status, Trigger};
 use std::collections::BTreeSet;
@@ -74,6 +74,7 @@ impl Scene {
             let last = last.map_or(("0".into(), None), |it| (it.commit.clone(), it.target.clone()));
             assert!(self.forge.tips().get(name).is_none_or(|tip| *tip == last), "the tip of {name} has had no run");
         }
+        assert!(self.runs.iter().all(|run| run.trigger.ref_name != ODD_TAG), "a tree has had a run");
         let due = self.now as i64 / 60 * 60;
         assert!(self.runs.iter().any(|run| run.due == Some(due)), "the schedule is silent");
     }
