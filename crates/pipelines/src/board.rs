@@ -284,6 +284,20 @@ mod tests {
     }
 
     #[test]
+    fn a_sender_that_wakes_after_the_last_echo_has_its_status_sent_over() {
+        let mut board = Board::default();
+        report(&mut board, Forge::Gitea, (Kind::Push, 1), State::Running);
+        board.claims[0].own.state = State::Failed;
+        let stale = board.begin(Forge::Gitea, 1.0).unwrap();
+        board.claims[0].own.state = State::Succeeded;
+        let fresh = board.begin(Forge::Gitea, 1.0).unwrap();
+        board.shown[0].echoes.clear();
+        // The forge may have taken them in the other order.
+        [stale, fresh].into_iter().for_each(|post| _ = board.finish(post, &Answer::Taken, 1.0));
+        assert_eq!(board.begin(Forge::Gitea, 1.0).unwrap().status.state, State::Succeeded);
+    }
+
+    #[test]
     fn a_board_goes_with_its_runs_unless_a_pull_request_is_open_at_its_commit() {
         let (mut board, open) = (Board::default(), Head::default());
         report(&mut board, Forge::Gitea, (Kind::PullRequest, 1), State::Failed);

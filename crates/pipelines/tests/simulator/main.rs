@@ -45,6 +45,7 @@ fn play(seed: u64) {
         database: Default::default(),
         receipts: Vec::new(),
         runs: Vec::new(),
+        begun: Vec::new(),
         shown: Default::default(),
         late: Vec::new(),
         posts: 0,

@@ -22,6 +22,7 @@ impl Scene {
         let run = &mut self.runs[at];
         if run.state == State::Queued {
             (run.state, run.has_begun, run.jobs) = (State::Running, true, [("test", State::Running)].into());
+            self.begun.push(at);
             changed.iter().filter(|_| deploys).for_each(|&file| self.live[file] = tree[file]);
             assert!(!deploys || self.live == tree, "a change was never deployed: {trigger:?}");
             return;
@@ -61,7 +62,8 @@ impl Scene {
     pub fn check_starts(&self, has_true_clock: bool) {
         for (name, history) in &self.forge.history {
             let (mut place, mut built, mut times) = (0, None, BTreeSet::new());
-            let acted = self.runs.iter().filter(|it| it.trigger.ref_name == *name && it.has_begun && !it.is_rerun);
+            let acted =
+                self.begun.iter().map(|&at| &self.runs[at]).filter(|it| it.trigger.ref_name == *name && !it.is_rerun);
             for Run { trigger, due, .. } in acted.clone() {
                 let from = place + usize::from(due.is_none() && built == Some(place));
                 let found =

@@ -42,6 +42,8 @@ pub struct Scene {
     pub receipts: Vec<(String, Head)>,
     /// Also those that the database has forgotten.
     pub runs: Vec<Run>,
+    /// Their places, in the order in which they began.
+    pub begun: Vec<usize>,
     /// What main's pushes have deployed, each only of what has changed.
     pub live: Tree,
     /// By commit and name.
