@@ -19,8 +19,8 @@ const GITHUB_POSTS_MAX: u32 = 980;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub run: String,
-    /// A later run's is higher.
-    pub number: i64,
+    /// That in its group, which is a time, and stays if the queue is moved.
+    pub number: u64,
     pub trigger: Trigger,
     pub has_started: bool,
     pub ended_at: Option<f64>,
@@ -251,7 +251,7 @@ mod tests {
     use serde_json::json;
 
     /// Gives what is then sent.
-    fn report(board: &mut Board, forge: Forge, (kind, number): (Kind, i64), state: State) -> Vec<State> {
+    fn report(board: &mut Board, forge: Forge, (kind, number): (Kind, u64), state: State) -> Vec<State> {
         let trigger = json!({ "pipeline": "web", "kind": kind, "repository": "", "ref": "refs/heads/main", "commit": "",
             "is_fork": false, "is_protected": false });
         board.report(Claim {

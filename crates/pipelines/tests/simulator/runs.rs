@@ -48,7 +48,7 @@ impl Scene {
         let of_job = |job: State| status(if job.is_open() && !state.is_open() { State::Stopped } else { job });
         self.database.boards.entry((trigger.commit.clone(), trigger.context())).or_default().report(Claim {
             run: id.clone(),
-            number: at as i64,
+            number: at as u64,
             trigger: trigger.clone(),
             has_started: *has_begun,
             ended_at: *ended_at,

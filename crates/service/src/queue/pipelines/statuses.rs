@@ -11,7 +11,7 @@ use offshoot_pipelines::{Board, Claim, Jobs, State, Status};
 
 pub async fn tell_forge(watch: &mut Watch) -> Option<()> {
     let (queue, first) = (watch.queue.clone(), watch.run().await?);
-    let (number, trigger) = (persist(|| queue.row_if_any(&first.id)).await?.number, first.trigger?);
+    let (number, trigger) = (persist(|| queue.row_if_any(&first.id)).await?.group_number, first.trigger?);
     let (key, mut jobs, mut events, mut reported) = (BoardKey::of(&trigger), Jobs::default(), Events::from(0), None);
     // Release 0.5.0 saved the names of the jobs here.
     watch.progress::<Vec<String>>().await?.iter().for_each(|name| jobs.begin(name));
