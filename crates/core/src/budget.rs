@@ -88,6 +88,8 @@ pub(crate) struct Budget {
     /// What linked items take when they aren't running. Running fewer at once wouldn't free it, so it only scales the
     /// limits of the rest.
     pub tables: Account,
+    /// The records and transcripts of joined items, which count as tables.
+    pub lineage: Account,
     /// Linked items that are open, which count as tables. Joining them frees it.
     pub results: Account,
     /// Those of what is on disk, which count as tables.
@@ -110,7 +112,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(limits: &Limits, checkpoints: Account, indexes: Account) -> Self {
-        let (frames, tables, results, held, look_ups, sheddable, working, promised) = Default::default();
+        let (frames, tables, lineage, results, held, look_ups, sheddable, working, promised) = Default::default();
         let Limits { resident_bytes, buffer_bytes, work_bytes, held_bytes_max, .. } = *limits;
         Self {
             resident_bytes,
@@ -122,6 +124,7 @@ impl Budget {
             page_index: indexes.charge(0),
             indexes,
             tables,
+            lineage,
             results,
             held,
             look_ups,
@@ -141,7 +144,7 @@ impl Budget {
 
     /// What can't be freed on request.
     pub fn kept_bytes(&self) -> u64 {
-        self.frames.bytes() + self.held.bytes() + self.tables.bytes() + self.results.bytes()
+        self.frames.bytes() + self.held.bytes() + self.tables.bytes() + self.lineage.bytes() + self.results.bytes()
     }
 
     /// All but the streams.
@@ -151,7 +154,7 @@ impl Budget {
     }
 
     fn table_bytes(&self) -> u64 {
-        self.tables.bytes() + self.results.bytes() + self.indexes.bytes()
+        self.tables.bytes() + self.lineage.bytes() + self.results.bytes() + self.indexes.bytes()
     }
 
     /// Each level of first items gets half of what the one around it left, so no `each` can starve one in its head.

@@ -197,7 +197,7 @@ pub struct Scenario {
     /// The longest that a command works beyond what its script says.
     pub extra_work_max: Duration,
     pub waits_for: Option<WaitsFor>,
-    /// Whether it is a random program with memory enough for the lineage of every item. A story has `waits_for`.
+    /// Whether it is a random program. A story has `waits_for`.
     pub spares_bystanders: bool,
 }
 
@@ -259,7 +259,7 @@ impl Scenario {
             unfreezable_percent: dice.one_of([0, 0, 0, 30]),
             extra_work_max,
             waits_for: None,
-            spares_bystanders: options.program.is_none() && settings.limits.work_bytes == AMPLE_WORK_BYTES,
+            spares_bystanders: options.program.is_none(),
             seed,
             program,
             arguments,

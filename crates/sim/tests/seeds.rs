@@ -76,6 +76,14 @@ let size = "{t.ok}" | bytes() | write("o/{f.path}"); exec(["dep{f.path}", "prelu
     }
 }
 
+/// A lost item of a search waits for a place, while later ones keep theirs until they hear whether they are needed.
+#[test]
+fn later_items_that_stand_still_give_way_to_a_lost_one() {
+    use Hazard::{Freeze, Kill, LostCommand, PageLoss, Partition};
+    let options = Options { hazards: [Kill, Partition, LostCommand, PageLoss, Freeze].into(), ..Options::default() };
+    assert_all_pass(806..807, &options, "--faults kill,partition,lost-command,page-loss,freeze");
+}
+
 /// Faults fall closer together in a small program, and hit more of it.
 #[test]
 fn they_hold_in_small_programs() {

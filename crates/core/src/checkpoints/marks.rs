@@ -38,6 +38,11 @@ impl Marks {
         later.iter().map(|it| it.0).find(|&end| end > offset).unwrap_or(u64::MAX)
     }
 
+    /// The last place before `offset` at which the stamp changes, or the start.
+    pub fn last_change(&self, offset: u64) -> u64 {
+        self.earlier[..self.earlier.partition_point(|&(end, _)| end < offset)].last().map_or(0, |it| it.0)
+    }
+
     /// Says that what follows `head` has this stamp.
     pub fn change(&mut self, head: u64, stamp: Stamp) {
         if stamp != self.last && head > self.earlier.last().map_or(0, |it| it.0) {
@@ -93,6 +98,7 @@ mod tests {
         let at = |offset| marks.stamp(Pos { offset, ..Pos::START });
         assert_eq!([0, 1, 10, 11].map(|offset| at(offset).mark), [Stamp::default(), a, a, b]);
         assert_eq!([0, 9, 10].map(|offset| marks.next_change(offset)), [10, 10, u64::MAX]);
+        assert_eq!([0, 10, 11].map(|offset| marks.last_change(offset)), [0, 0, 10]);
         assert_eq!((marks.up_to(at(10)), marks.up_to(at(11))), (Marks { last: a, ..Marks::default() }, marks.clone()));
         assert!(marks.up_to(Pos { mark: unused, ..at(11) }).is_uniform());
     }

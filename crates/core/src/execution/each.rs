@@ -5,6 +5,7 @@
 //! its outputs there, so that redoing one item takes nothing downstream further back.
 
 mod gathering;
+mod homing;
 mod joining;
 mod keeping;
 mod lead;
@@ -373,7 +374,10 @@ impl Execution {
         }
         each.running = each.running + u64::from(runs) - u64::from(ran);
         each.parking.remove(number);
-        if each.links.is_some() {
+        if runs && !ran {
+            self.park_if_placeless(id, number);
+        }
+        if self.is_linked(id) {
             self.note_linked_item_done(id, number);
         }
         let each = self.each(id);

@@ -323,6 +323,7 @@ impl Execution {
     pub fn stop_main(&mut self) {
         self.events.clear();
         self.drop_frame(self.main, Producer::Node(NodeId::default()));
+        self.placement.remove_holders();
         self.assert_no_leftovers();
     }
 
@@ -331,7 +332,8 @@ impl Execution {
         if cfg!(debug_assertions) && self.frames.is_empty() {
             let maps = [self.nodes.len(), self.producers.len(), self.consumers.len(), self.hand_offs.len()];
             let work = [self.guests.len(), self.lanes.len(), self.commands.nodes().len(), self.commits.len()];
-            assert_eq!((maps, work, self.budget.frames.bytes() + self.budget.tables.bytes()), ([0; 4], [0; 4], 0));
+            let accounts = [&self.budget.frames, &self.budget.tables, &self.budget.lineage].map(|it| it.bytes());
+            assert_eq!((maps, work, accounts), ([0; 4], [0; 4], [0; 3]));
             assert!(self.outbox.is_root() || self.checkpoints.is_empty());
             assert!(self.keeping_eaches.is_empty() && self.freezes.is_empty());
             self.streams.assert_no_leftovers();

@@ -46,6 +46,15 @@ impl Placement {
         self.events.push_back(Event::Gone(engine));
     }
 
+    /// The root has sent them away, so they will never say that they are empty, or that their attempts have stopped.
+    pub fn remove_holders(&mut self) {
+        self.holders().into_iter().for_each(|engine| self.remove_child(engine));
+    }
+
+    fn holders(&self) -> Vec<EngineId> {
+        self.children.iter().filter(|(_, child)| child.purpose == Purpose::Holder).map(|(&engine, _)| engine).collect()
+    }
+
     pub(super) fn on_empty(&mut self, engine: EngineId) {
         if self.children.get(&engine).is_some_and(|child| child.purpose == Purpose::Holder) {
             self.remove_child(engine);
@@ -74,8 +83,7 @@ impl Placement {
     }
 
     pub(super) fn recall_holders(&mut self) {
-        let holders = self.children.iter().filter(|(_, child)| child.purpose == Purpose::Holder);
-        holders.map(|(&engine, _)| engine).collect::<Vec<_>>().into_iter().for_each(|it| self.recall_holder(it));
+        self.holders().into_iter().for_each(|engine| self.recall_holder(engine));
     }
 
     pub(super) fn on_dismissed(&mut self, is_place_wanted: bool) {

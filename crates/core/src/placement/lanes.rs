@@ -68,6 +68,10 @@ impl Pool {
         self.members.set_limits(self.usage.slots, self.usage.slots.saturating_mul(self.depth() * RETURNING_DEPTHS));
     }
 
+    fn users(&self) -> usize {
+        self.members.totals().running + self.waiting.len()
+    }
+
     pub(super) fn lanes_in_use(&self) -> usize {
         self.members.totals().lanes
     }
@@ -103,16 +107,45 @@ impl Placement {
     /// How many of an `each`'s items don't count against its width, because its pool keeps to that itself. None, unless
     /// the pool has room for another.
     pub fn items_kept_to_width(&self, each: u64) -> usize {
-        let pools =
-            self.pools.values().filter(|pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true });
-        pools.filter(|pool| pool.wants_item()).map(|pool| pool.members.totals().running + pool.waiting.len()).sum()
+        self.narrow_pools(each).filter(|pool| pool.wants_item()).map(Pool::users).sum()
+    }
+
+    /// The same, whether or not it has room.
+    pub fn items_in_narrow_pool(&self, each: u64) -> usize {
+        self.narrow_pools(each).map(Pool::users).sum()
     }
 
     /// How many of an `each`'s items have left their slots in a pool that keeps to its width.
     pub fn returning_items(&self, each: u64) -> usize {
-        let is_its = |pool: &&Pool| pool.usage.lifetime == PoolLifetime::Each { each, innermost: true };
-        let totals = self.pools.values().filter(is_its).filter(|it| it.usage.keeps_width).map(|it| it.members.totals());
+        let totals = self.narrow_pools(each).map(|it| it.members.totals());
         totals.map(|it| it.running.saturating_sub(it.lanes + it.queued + it.understudies)).sum()
+    }
+
+    /// Those that keep to the width of this `each`.
+    fn narrow_pools(&self, each: u64) -> impl Iterator<Item = &Pool> {
+        let lifetime = PoolLifetime::Each { each, innermost: true };
+        self.pools.values().filter(move |pool| pool.usage.lifetime == lifetime && pool.usage.keeps_width)
+    }
+
+    /// Results that wait to be returned keep only later items off an engine, since they may be waiting for an earlier one.
+    pub(super) fn place_before_returning(&mut self, id: PoolId) {
+        loop {
+            let pool = &self.pools[id];
+            let has_room = pool.has_room_for_lane() && pool.spare_width() > 0;
+            let first = self.first_waiting(pool).filter(|&it| has_room && !self.awaits_held_item(pool, it));
+            let Some(first) = first else { return };
+            let (item, order) = (&self.hand_offs[first], self.order_in(pool, first));
+            let avoided = pool.avoided_by(item);
+            let found = pool.members.free_but_for_results().find(|(engine, member)| {
+                member.running.first().is_some_and(|&oldest| order < self.order_in(pool, oldest))
+                    && !avoided.contains(engine)
+                    && pool.fits(member, &item.pool_needs)
+                    && member.suits(item)
+            });
+            let Some((engine, _)) = found else { return };
+            let lane = self.outbox.new_id();
+            self.enter_lane(id, first, engine, lane);
+        }
     }
 
     /// Whether its pool keeps its commands, and any duplicate's, to the width of its `each`.

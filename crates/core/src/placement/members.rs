@@ -142,6 +142,14 @@ impl Members {
         self.free.iter().map(|&(.., engine)| (engine, &self.all[&engine]))
     }
 
+    /// Those that would be among them if they had returned their results.
+    pub fn free_but_for_results(&self) -> impl Iterator<Item = (EngineId, &Member)> {
+        let full = self.returning.range((self.returning_max, 0)..).map(|&(_, engine)| (engine, &self.all[&engine]));
+        full.filter(|(_, it)| {
+            it.is_staying() && it.accuser.is_none() && !it.is_silent && it.lanes.len() < self.slots_for(&it.needs)
+        })
+    }
+
     /// Those that run nothing.
     pub fn idle(&self) -> impl Iterator<Item = (EngineId, &Member)> {
         self.idle.iter().map(|&engine| (engine, &self.all[&engine]))

@@ -192,7 +192,7 @@ impl Pool {
     }
 
     /// An item that has failed waits for another engine, if there is one.
-    fn avoided_by<'a>(&self, item: &'a HandOff) -> &'a [EngineId] {
+    pub(super) fn avoided_by<'a>(&self, item: &'a HandOff) -> &'a [EngineId] {
         let has_other = || self.members_for(&item.pool_needs).any(|(engine, _)| !item.failed_on.contains(engine));
         if !item.failed_on.is_empty() && has_other() { &item.failed_on } else { &[] }
     }
@@ -452,6 +452,7 @@ impl Placement {
             let (engine, lane) = (self.nearest_equal(&self.pools[id], hand_off, engine), self.outbox.new_id());
             self.enter_lane(id, hand_off, engine, lane);
         }
+        self.place_before_returning(id);
         self.serve_early_users(id);
         self.serve_followers(id);
         self.send_ahead(id);
@@ -653,7 +654,17 @@ impl Placement {
     }
 
     pub(super) fn is_long_ago(&self, time: Time) -> bool {
-        self.now >= time + PREEMPT_PATIENCE.max(self.lease_length)
+        self.now >= time + self.standstill_time()
+    }
+
+    pub fn standstill_time(&self) -> Time {
+        PREEMPT_PATIENCE.max(self.lease_length)
+    }
+
+    /// Whether the hand-off's engine has.
+    pub fn has_worked_lately(&self, id: HandOffId) -> bool {
+        let child = self.delegate_of(id).and_then(|engine| self.children.get(&engine));
+        child.is_some_and(|child| !self.is_long_ago(child.worked_at))
     }
 
     /// Whether items wait for a pool whose engines are all taken, and do nothing.

@@ -5,6 +5,7 @@ use crate::checkpoints::Pos;
 use crate::wire::ChunkName;
 use offshoot_graph::Piece;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// What holding one piece costs beyond its bytes.
 const CELL_OVERHEAD_BYTES: u64 = 128;
@@ -97,20 +98,31 @@ pub(crate) struct Page {
     pub loading: bool,
     /// The cells of its references, which stay in memory.
     far: VecDeque<Cell>,
+    /// Where those were that have become void, in order.
+    holes: Vec<Range<Pos>>,
 }
 
 impl Page {
-    /// Its cells, given the pieces that were written.
-    pub fn cells_of(&self, pieces: Vec<Piece>, digests: &mut crate::Digests) -> VecDeque<Cell> {
+    /// Its cells, given the pieces that were written, and where those end.
+    pub fn cells_of(&self, pieces: Vec<Piece>, digests: &mut crate::Digests) -> (VecDeque<Cell>, Pos) {
         let (mut pieces, mut far, mut start) = (pieces.into_iter(), self.far.iter().peekable(), self.start);
+        let mut holes = self.holes.iter().peekable();
         let next = || {
+            while let Some(hole) = holes.next_if(|hole| hole.start == start) {
+                start = hole.end;
+            }
             let (end, part) = match far.next_if(|cell| cell.start == start) {
                 Some(cell) => (cell.end, cell.clone().passed().part),
                 None => pieces.next().map(|piece| (digests.after(start, &piece), Part::Here(piece)))?,
             };
             Some(Cell { start: std::mem::replace(&mut start, end), end, part })
         };
-        std::iter::from_fn(next).collect()
+        (std::iter::from_fn(next).collect(), start)
+    }
+
+    fn has_hole_at(&self, offset: u64) -> bool {
+        let hole = self.holes.get(self.holes.partition_point(|hole| hole.end.offset <= offset));
+        hole.is_some_and(|hole| hole.start.offset <= offset)
     }
 }
 
@@ -251,30 +263,35 @@ impl Buffer {
         paged.chain(loose).take_while(|cell| cell.end.offset <= offset).for_each(Cell::pass);
     }
 
-    /// Drops the references that `is_void` picks, with any page that has one. Gives where each gap starts and ends.
-    pub fn drop_references(&mut self, is_void: impl Fn(ChunkName) -> bool, dropped: &mut Vec<u64>) -> Vec<(Pos, u64)> {
+    /// Drops the references that `is_void` picks, and nothing else: the rest of a page may be of items that are forgotten.
+    /// Gives the gaps.
+    pub fn drop_references(&mut self, is_void: impl Fn(ChunkName) -> bool) -> Vec<Range<Pos>> {
+        let is_void = |cell: &Cell| cell.reference().is_some_and(|(_, reference)| is_void(reference.name));
+        let take_void = |cells: &mut VecDeque<Cell>| {
+            let gaps = Vec::from_iter(cells.iter().filter(|cell| is_void(cell)).map(|cell| cell.start..cell.end));
+            cells.retain(|cell| gaps.is_empty() || !is_void(cell));
+            gaps
+        };
         let mut gaps = Vec::new();
-        for at in (0..self.pages.len()).rev() {
-            if self.pages[at].far.iter().filter_map(Cell::reference).any(|(_, it)| is_void(it.name)) {
-                gaps.push((self.pages[at].start, self.pages[at].end.offset));
-                dropped.push(self.remove_page(at));
-            }
+        for page in &mut self.pages {
+            let holes = take_void(&mut page.far);
+            let loaded = page.cells.as_mut().filter(|_| !holes.is_empty()).map_or(0, |cells| take_void(cells).len());
+            self.paged_bytes -= loaded as u64 * CELL_OVERHEAD_BYTES;
+            self.paged_cells -= loaded;
+            page.holes.extend_from_slice(&holes);
+            page.holes.sort_by_key(|hole| hole.start.offset);
+            gaps.extend(holes);
         }
-        gaps.reverse();
-        self.cells.retain(|cell| {
-            let is_void = cell.reference().is_some_and(|(_, reference)| is_void(reference.name));
-            gaps.extend(is_void.then_some((cell.start, cell.end.offset)));
-            self.loose_bytes -= if is_void { cell.weight() } else { 0 };
-            !is_void
-        });
-        gaps
+        let loose = take_void(&mut self.cells);
+        self.loose_bytes -= loose.len() as u64 * CELL_OVERHEAD_BYTES;
+        [gaps, loose].concat()
     }
 
     pub fn find(&self, offset: u64) -> Found<'_> {
         let at = self.pages.partition_point(|page| page.end.offset <= offset);
         match self.pages.get(at) {
             None => locate(&self.cells, offset),
-            Some(page) if page.start.offset > offset => Found::Missing,
+            Some(page) if page.start.offset > offset || page.has_hole_at(offset) => Found::Missing,
             Some(Page { cells: Some(cells), .. }) => locate(cells, offset),
             Some(page) if let found @ Found::Cells(..) = locate(&page.far, offset) => found,
             Some(_) => Found::OnDisk(at),
@@ -299,7 +316,10 @@ impl Buffer {
     }
 
     pub fn first_gap(&self, end: u64) -> Option<u64> {
-        let pages = self.pages.iter().map(|page| (page.start.offset, page.end.offset));
+        let pages = self
+            .pages
+            .iter()
+            .map(|page| (page.start.offset, page.holes.first().map_or(page.end, |it| it.start).offset));
         let mut spans = pages.chain(self.cells.iter().map(|cell| (cell.start.offset, cell.end.offset)));
         match spans.try_fold(0, |reached, (start, end)| if start == reached { Ok(end) } else { Err(reached) }) {
             Ok(reached) if reached == end => None,
@@ -350,6 +370,7 @@ impl Buffer {
                 .find(|cell| cell.end.offset > to.offset)
                 .map_or(to, |cell| if cell.start.offset < to.offset { cell.start } else { to });
             clip(&mut last.far, to);
+            last.holes.retain(|hole| hole.start.offset < to.offset);
             if last.end == last.start {
                 return dropped.push(self.remove_page(self.pages.len() - 1));
             }
@@ -418,7 +439,16 @@ impl Buffer {
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
         self.loose_bytes -= weight;
         self.free_spare_cells();
-        self.pages.push_back(Page { id, start, end, cells: None, saved: false, loading: false, far });
+        self.pages.push_back(Page {
+            id,
+            start,
+            end,
+            cells: None,
+            saved: false,
+            loading: false,
+            far,
+            holes: Vec::new(),
+        });
         self.load(self.pages.len() - 1, cells);
         pieces
     }

@@ -265,18 +265,17 @@ impl Streams {
     fn drop_void(&mut self, id: StreamId, has_overflowed: bool) {
         let pin = self.pin(id);
         let stream = &mut self.streams[id];
-        let dropped = stream.buffer.drop_references(|name| !self.shelf.contains(name), &mut self.spool.dropped);
+        let dropped = stream.buffer.drop_references(|name| !self.shelf.contains(name));
         if dropped.is_empty() {
             return;
         }
         let is_flowing = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
-        let unread = dropped.into_iter().find(|&(_, end)| end > pin).map(|(start, _)| start);
+        let unread = dropped.into_iter().find(|gap| gap.end.offset > pin).map(|gap| gap.start);
         stream.stall.overflows += u32::from(has_overflowed && unread.is_some());
         if let Some(start) = unread.filter(|_| is_flowing) {
             self.close_channel(id);
             self.truncate(id, self.streams[id].marks.stamp(start));
         }
-        self.drop_pages();
         self.account(id);
         self.touch(id);
     }

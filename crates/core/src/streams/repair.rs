@@ -62,7 +62,9 @@ impl Streams {
                 let sought = self.streams[stream].buffer.base().filter(|_| self.is_inbound(stream));
                 let offset = barriers.rfind(|&offset| pos.is_past(offset));
                 let offset = offset.or(sought.filter(|&offset| offset < pos.offset));
-                self.roll_back_reader(id, offset.unwrap_or(0));
+                // Old barriers are forgotten, but not where the present attempt's data begins.
+                let offset = offset.unwrap_or_else(|| self.streams[stream].marks.last_change(pos.offset));
+                self.roll_back_reader(id, offset);
             }
             Verdict::Differs => {
                 self.events.push_back(Event::Diverged(stream));

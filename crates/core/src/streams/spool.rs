@@ -420,8 +420,7 @@ impl Streams {
         let stream = &mut self.streams[id];
         let page = &mut stream.buffer.pages[at];
         page.loading = false;
-        let cells = page.cells_of(pieces.unwrap_or_default(), digests);
-        let end = cells.back().map_or(page.start, |last| last.end);
+        let (cells, end) = page.cells_of(pieces.unwrap_or_default(), digests);
         if end == page.end || end.offset > page.end.offset {
             stream.loaded.push(page.start.offset);
             stream.loaded_at = self.now;

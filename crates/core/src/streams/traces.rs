@@ -44,8 +44,30 @@ impl Streams {
         self.streams[id].buffer.references_from(0).map(|(_, it)| (it.name.engine, it.span.length))
     }
 
+    /// Whether it takes bytes in place of references, for want of room to keep track of more.
+    pub fn is_shelf_crowded(&self) -> bool {
+        self.shelf.is_crowded()
+    }
+
     pub fn refer_to(&mut self, trace: Trace) -> Option<Reference> {
         (self.locate(trace) != Whereabouts::Gone).then(|| self.shelf.refer(trace.name, trace.shared))
+    }
+
+    /// Has this engine take the chunk off its holder, if it is on another.
+    pub fn bring_home(&mut self, trace: Trace) {
+        if self.locate(trace) > Whereabouts::Gone {
+            self.shelf.bring_home(trace.name);
+        }
+    }
+
+    /// Whether a reader has yet to come to this offset.
+    pub fn is_unread_from(&self, id: StreamId, offset: u64) -> bool {
+        self.pin(id) <= offset
+    }
+
+    /// Has the producer go back to this offset, between turns.
+    pub fn ask_again_from(&mut self, id: StreamId, offset: u64) {
+        self.events.push_back(Event::Missing(id, offset));
     }
 
     /// Whether a reader may yet ask for what comes just before this offset.

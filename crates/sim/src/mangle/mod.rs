@@ -51,6 +51,14 @@ pub fn misstate_commit(message: &Message) -> Option<Message> {
     serde_json::from_value(json).ok()
 }
 
+/// If it is a batch of data, word that all of its connection is taken back.
+pub fn take_back(message: &Message) -> Option<Message> {
+    let mut json = to_json(message);
+    let news = json.pointer_mut("/Downstream/news").filter(|news| news.get("Batch").is_some())?;
+    *news = serde_json::json!({ "RollBack": 0 });
+    serde_json::from_value(json).ok()
+}
+
 /// The names of its outermost variants.
 fn kind_of(json: &Json) -> String {
     let (mut kind, mut at) = (String::new(), json);

@@ -4,8 +4,7 @@ use super::machine::{Task, peer};
 use super::stalls::LeaseTask;
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure, Lie, Vouch};
-use crate::mangle::misstate_commit;
-use crate::mangle::{Mangled, Mangling, Survey};
+use crate::mangle::{Mangled, Mangling, Survey, misstate_commit, take_back};
 use bytes::Bytes;
 use offshoot_core::{EngineId, Input, Message, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +69,8 @@ pub struct Network {
     /// Whether the message that is being delivered is a mangled one.
     pub is_lying: bool,
     pub misstates_next_commit: bool,
+    /// The engine whose next batch is replaced.
+    pub takes_back: Option<EngineId>,
 }
 
 impl Network {
@@ -125,6 +126,12 @@ impl World<'_> {
         if let Some(misstated) = self.network.misstates_next_commit.then(|| misstate_commit(&message)).flatten() {
             self.network.misstates_next_commit = false;
             return self.hand_over(&letter, misstated);
+        }
+        if let Some(rollback) =
+            self.network.takes_back.filter(|&it| it == letter.from).and_then(|_| take_back(&message))
+        {
+            self.network.takes_back = None;
+            return self.hand_over(&letter, rollback);
         }
         self.network.delivered += 1;
         let place = self.network.delivered;

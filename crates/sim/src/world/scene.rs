@@ -251,6 +251,12 @@ impl<'a> Scene<'a> {
         self.world.network.misstates_next_commit = true;
     }
 
+    /// In place of its next data it takes back all of that connection, as if that had crossed a commit.
+    pub fn take_back_next_batch(&mut self, engine: EngineId) {
+        self.world.note_strike(Hazard::Partition, engine);
+        self.world.network.takes_back = Some(engine);
+    }
+
     pub fn freeze(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Freeze, engine);
         self.world.machine(engine).held.get_or_insert_default();

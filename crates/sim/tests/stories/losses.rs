@@ -119,8 +119,7 @@ fn lost_items_run_again_at_once_and_side_by_side_within_the_width() {
         run.wait_ms(4300);
         run.engines().into_iter().for_each(|engine| run.kill(engine));
         run.until(|run| {
-            // Each loss may make another item the head, which never waits for a place.
-            assert!(run.processes().len() <= 8 + 8);
+            assert!(run.processes().len() <= 8);
             run.starts("pack") > 0
         });
     });

@@ -56,6 +56,7 @@ mod start_order;
 mod stragglers;
 mod sweeps;
 mod waste;
+mod wide_losses;
 
 use offshoot_sim::Story;
 

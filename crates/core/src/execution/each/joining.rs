@@ -1,5 +1,6 @@
 //! Copies the head item's outputs to the node's own, and moves on to the next item.
 
+use super::homing::Homing;
 use super::lineage::Record;
 use super::remaking::Remaker;
 use super::{Item, Join, Keeper, Stitcher};
@@ -39,6 +40,9 @@ impl Execution {
         let batch = if self.is_linked(id) { self.limits.work_bytes / WORK_BYTES_A_JOIN + 1 } else { u64::MAX };
         let end_of_batch = self.each(id).head.saturating_add(batch);
         while self.each(id).head < self.each(id).end().min(end_of_batch) && self.may_join_head(id) {
+            if Homing::of(self, id).holds_up_join() {
+                break;
+            }
             let joined = (0..ports).filter(|&port| self.join_output(id, port)).count() == ports;
             let each = self.each(id);
             let is_filling = (each.items.len() == 1 && each.filling.is_some())

@@ -1,23 +1,22 @@
 //! Keeps the [lineage](super::lineage) of an `each`, while the node runs and after its end, and takes the node back along it.
 
-use super::lineage::{Lineage, Record, Seed};
+use super::homing::{self, Homing};
+use super::lineage::{Lineage, Need, Record, Seed};
 use super::remaking::Remaker;
 use super::transcript::Transcript;
-use super::{Each, Item};
+use super::{Each, Item, Stitcher};
 use crate::Time;
 use crate::checkpoints::{End, Pos, Stamp};
 use crate::execution::node::Node;
 use crate::execution::values::own_bytes;
 use crate::execution::{Execution, NodeId, Parent, State};
 use crate::plan::{Contents, PlanId};
-use crate::streams::{Part, StreamId, Whereabouts};
+use crate::streams::{Part, StreamId, Streams, Whereabouts};
 use crate::wire::ChunkName;
 use offshoot_graph::{Provenance, Value};
 
 /// Past this many, the oldest live item is laid to rest.
 const LIVE_ITEMS_MAX: u64 = 1024;
-/// Records and transcripts get this share of the memory for work.
-const MEMORY_SHARE: u64 = 4;
 /// What isn't by reference in one transcript gets this share. An item that gives more is made again with a lost one before it.
 const PIECES_SHARE: u64 = 64;
 /// What a resting item takes beside its value and its transcripts, and what the stream of its file takes.
@@ -36,6 +35,13 @@ pub(in crate::execution) struct Ended {
     head_outs: Vec<Pos>,
     joined: Provenance,
     acknowledged: u64,
+}
+
+pub(super) fn lineage_of(node: &mut Node) -> Option<&mut Lineage> {
+    match &mut node.state {
+        State::Each(each) => Some(&mut each.lineage),
+        _ => node.ended_each.as_mut().map(|ended| &mut ended.lineage),
+    }
 }
 
 impl Each {
@@ -81,12 +87,12 @@ impl<'a> Keeper<'a> {
     pub(super) fn new_transcripts(&self) -> Vec<Transcript> {
         let node = &self.execution.nodes[self.id];
         let outs = if node.step().contents.has(Contents::HAND_OFF) { &node.outs[..] } else { &[] };
-        outs.iter().map(|_| Transcript::new(self.execution.budget.tables.charge(0))).collect()
+        outs.iter().map(|_| Transcript::new(self.execution.budget.lineage.charge(0))).collect()
     }
 
     /// Notes what is being joined of the head item.
     pub(super) fn transcribe(&mut self, port: usize, parts: &[(Part, Pos)], stamp: Option<Stamp>) {
-        let is_short = Self::is_short_of_memory(self.execution);
+        let is_short = homing::is_overrun(self.execution);
         let Execution { nodes, streams, limits, .. } = &mut *self.execution;
         let State::Each(each) = &mut nodes[self.id].state else { unreachable!("it is a running each") };
         let Some(item) = each.items.front_mut().filter(|item| !item.transcripts.is_empty()) else { return };
@@ -96,10 +102,6 @@ impl<'a> Keeper<'a> {
         }
         transcript.is_download |= streams.is_download(streams.stream_of(item.joins[port].reader));
         transcript.add(parts, stamp, streams, limits.work_bytes / PIECES_SHARE);
-    }
-
-    fn is_short_of_memory(execution: &Execution) -> bool {
-        execution.budget.tables.bytes() > execution.limits.work_bytes / MEMORY_SHARE
     }
 
     fn each(&mut self) -> &mut Each {
@@ -142,6 +144,8 @@ impl<'a> Keeper<'a> {
         };
         oldest.frame.is_some()
             && each.lineage.live_count() <= LIVE_ITEMS_MAX
+            && !execution.budget.is_short_of_frames()
+            && !homing::is_full(execution)
             && (is_awaited() || execution.awaits_settling(id, each.first_live(), oldest.frame))
     }
 
@@ -159,8 +163,8 @@ impl<'a> Keeper<'a> {
         let Parent::Item { key, read, .. } = execution.frames[frame].parent else { unreachable!("it is an item's") };
         let value = execution.frames[frame].variables[arguments].clone();
         self.drop_live(Item { frame: Some(frame), body, ..Item::new(Pos::START, joins) });
-        let _charge = self.execution.budget.tables.charge(bytes + own_bytes(std::slice::from_ref(&value)));
-        self.each().lineage.newest_resting().seed = Some(Box::new(Seed { value, key, read, _charge }));
+        let charge = self.execution.budget.lineage.charge(bytes + own_bytes(std::slice::from_ref(&value)));
+        self.each().lineage.newest_resting().seed = Some(Box::new(Seed { value, key, read, charge }));
     }
 
     fn drop_live(&mut self, item: Item) {
@@ -175,17 +179,32 @@ impl<'a> Keeper<'a> {
         let (execution, id) = (&mut *self.execution, self.id);
         let is_acknowledged = execution.nodes[id].step().group.is_some() && execution.is_group_closed(id);
         loop {
-            let must_go = drops_all || is_acknowledged || Self::is_short_of_memory(execution);
-            let node = &mut execution.nodes[id];
-            let (lineage, head, head_outs, acknowledged) = match (&mut node.state, &mut node.ended_each) {
-                (State::Each(it), _) => (&mut it.lineage, it.head, &it.head_outs, it.acknowledged),
-                (_, Some(it)) => (&mut it.lineage, it.head, &it.head_outs, it.acknowledged),
+            let is_full = homing::is_full(execution);
+            let must_go = drops_all || is_acknowledged || is_full && !homing::has_room(execution);
+            let node = &execution.nodes[id];
+            let (lineage, head, head_outs, acknowledged) = match (&node.state, &node.ended_each) {
+                (State::Each(it), _) => (&it.lineage, it.head, &it.head_outs, it.acknowledged),
+                (_, Some(it)) => (&it.lineage, it.head, &it.head_outs, it.acknowledged),
                 _ => return,
             };
             let must_go = must_go || head - lineage.len() < acknowledged;
-            let Some(item) = lineage.pop_spent(must_go, &execution.streams, &node.outs, head_outs) else { break };
+            let Some(need) = lineage.need_of_oldest(&execution.streams, &node.outs, head_outs) else { break };
+            // What is lost can't come home. Its record would hold up all the later ones.
+            let may_remake = !node.step().contents.has(Contents::ONCE);
+            match need {
+                _ if must_go => {}
+                Need::None => {}
+                Need::Unread { port, offset } if is_full && may_remake => {
+                    execution.streams.ask_again_from(node.outs[port], offset);
+                    break;
+                }
+                Need::Unread { .. } | Need::Read if is_full => {}
+                Need::Unread { .. } | Need::Read | Need::Elsewhere => break,
+            }
+            let item = lineage_of(&mut execution.nodes[id]).expect("it has records").pop_oldest();
             execution.drop_item(id, item);
         }
+        Homing::of(execution, id).fetch_oldest();
         // One that has ended inside an item goes with that item's frame.
         let (node, is_item) = (&execution.nodes[id], |it| matches!(execution.frames[it].parent, Parent::Item { .. }));
         let is_nested = node.ended_each.is_some() && execution.ancestry(node.frame).any(is_item);
@@ -281,9 +300,18 @@ impl<'a> Keeper<'a> {
         self.execution.nodes[self.id].state = State::Each(Box::new(each));
     }
 
+    /// As far as this engine knows, with a commit that is under way.
+    fn committed_items(&self) -> u64 {
+        let committed = self.execution.checkpoints.committed(&self.execution.node_path(self.id));
+        committed.and_then(|it| it.joined_items()).map_or(0, |(head, _)| head)
+    }
+
     fn follow_loss(&mut self, names: &[ChunkName]) {
         let Some((lineage, head, _)) = self.lineage() else { return };
-        let joined = lineage.count_before_maker(names).map(|count| head - lineage.len() + count);
+        // Word that a chunk has been read may come after the commit of what was made of it.
+        let first = head - lineage.len();
+        let committed = self.committed_items().saturating_sub(first);
+        let joined = lineage.count_before_maker(names, committed).map(|count| first + count);
         match (joined, &self.execution.nodes[self.id].state) {
             (Some(number), _) => self.rejoin(number),
             (None, State::Each(each)) if each.links.is_none() && !each.stopping => {
@@ -346,7 +374,11 @@ impl<'a> Keeper<'a> {
             node.flushed = kept;
             execution.flush.note_void();
         }
-        node.outs.iter().zip(starts).for_each(|(&out, start)| execution.streams.truncate(out, start));
+        // A reader that found out only when the join came to it again would have let go of all that it then needs.
+        let is_new = Stitcher::of(execution, id).stamps_anew();
+        let go_back = if is_new { Streams::roll_back } else { Streams::truncate };
+        let outs = execution.nodes[id].outs.iter();
+        outs.zip(starts).for_each(|(&out, start)| go_back(&mut execution.streams, out, start));
         Remaker::of(execution, id).rewind_items();
         if execution.is_linked(id) {
             execution.recount_joined(id);

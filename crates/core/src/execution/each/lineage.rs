@@ -1,14 +1,15 @@
 //! The joined items that an `each` can go back to, so that a lost one is made again by itself.
 //!
 //! **An item's record stays for as long as a reader may ask for output of it that is on another engine, or is lost.** So do
-//! those after it, since they are joined again with it, from their [transcripts](super::transcript). Only an acknowledgement or
-//! a lack of memory ends that sooner. The records outlast the node's end.
+//! those after it, since they are joined again with it, from their [transcripts](super::transcript). Only an acknowledgement ends
+//! that sooner. When memory is short, the oldest items' chunks are [brought home](super::homing). The records outlast the node's end.
 //!
 //! A record is *live* while its item has a frame, which is until its output has been fetched and its work
 //! [settled](super::settling). It then *rests*, with just enough to start the item again.
 
 use super::Item;
 use super::transcript::Transcript;
+use crate::Time;
 use crate::budget::Charge;
 use crate::checkpoints::Pos;
 use crate::streams::{StreamId, Streams, Whereabouts};
@@ -24,7 +25,7 @@ pub(super) struct Seed {
     pub key: Option<u64>,
     pub read: Pos,
     /// For its whole record.
-    pub _charge: Charge,
+    pub charge: Charge,
 }
 
 pub(super) struct Record {
@@ -35,12 +36,32 @@ pub(super) struct Record {
     pub before: Provenance,
 }
 
+/// Why a resting item's record is kept.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    None,
+    /// A chunk is lost that a reader would need only if it went back.
+    Read,
+    /// One is lost that a reader has yet to come to. The item begins at `offset` of that output.
+    Unread {
+        port: usize,
+        offset: u64,
+    },
+    /// One is on another engine.
+    Elsewhere,
+}
+
 #[derive(Default)]
 pub(super) struct Lineage {
     /// Of the items just before the head.
     records: Counted<VecDeque<Record>, 2>,
     /// So many of the oldest rest.
     resting: usize,
+    /// What each of the oldest takes whose chunks have been sent for, and the sum.
+    homing: VecDeque<u64>,
+    homing_bytes: u64,
+    /// When a join that waits for those looks again.
+    pub review_at: Time,
     /// Items from the head on that count as done, and wait for a place to run again.
     lost: BTreeSet<u64>,
     /// Those that run again.
@@ -90,14 +111,16 @@ impl Lineage {
     pub fn pop_newest(&mut self) -> Option<Record> {
         let newest = self.records.pop_back();
         self.resting = self.resting.min(self.records.len());
+        if self.homing.len() > self.records.len() {
+            self.homing_bytes -= self.homing.pop_back().expect("it is longer");
+        }
         newest
     }
 
     /// Takes the oldest item, which is live, if it would be of no use at rest. That is the way of most items.
     pub fn pop_traceless(&mut self) -> Option<Item> {
-        let is_traceless =
-            |it: &mut Record| self.resting == 0 && !it.item.transcripts.iter().any(Transcript::has_chunks);
-        self.records.pop_front_if(is_traceless).map(|record| record.item)
+        let has_chunks = self.records.front()?.item.transcripts.iter().any(Transcript::has_chunks);
+        (self.resting == 0 && !has_chunks).then(|| self.take_oldest())
     }
 
     /// The oldest live item rests from now on. The caller takes its frame, and gives it a seed.
@@ -110,26 +133,53 @@ impl Lineage {
         &mut self.records[self.resting - 1].item
     }
 
-    /// Takes the oldest item if it rests, and either `must_go` or is of no more use. The `outs` end at `head_outs`.
-    pub fn pop_spent(
-        &mut self,
-        must_go: bool,
-        streams: &Streams,
-        outs: &[StreamId],
-        head_outs: &[Pos],
-    ) -> Option<Item> {
+    /// If the oldest item rests. The `outs` end at `head_outs`.
+    pub fn need_of_oldest(&self, streams: &Streams, outs: &[StreamId], head_outs: &[Pos]) -> Option<Need> {
         let oldest = self.records.front().filter(|_| self.resting > 0)?;
         let ends = self.records.get(1).map_or(head_outs, |next| &next.starts);
-        let may_be_asked_for = |(port, transcript): (usize, &Transcript)| {
-            let is_wanted = streams.may_be_asked_before(outs[port], ends[port].offset);
-            let least = if is_wanted { Whereabouts::Gone } else { Whereabouts::Elsewhere };
-            transcript.whereabouts(streams).any(|it| it >= least)
+        let need = |(port, transcript): (usize, &Transcript)| {
+            let (out, offset, end) = (outs[port], oldest.starts[port].offset, ends[port].offset);
+            match transcript.whereabouts(streams).find(|&it| it != Whereabouts::Here) {
+                None => Need::None,
+                Some(_) if transcript.whereabouts(streams).any(|it| it > Whereabouts::Gone) => Need::Elsewhere,
+                Some(_) if streams.is_unread_from(out, offset) => Need::Unread { port, offset },
+                Some(_) if streams.may_be_asked_before(out, end) => Need::Read,
+                Some(_) => Need::None,
+            }
         };
-        if !must_go && oldest.item.transcripts.iter().enumerate().any(may_be_asked_for) {
-            return None;
-        }
+        Some(oldest.item.transcripts.iter().enumerate().map(need).max().unwrap_or(Need::None))
+    }
+
+    /// It must rest.
+    pub fn pop_oldest(&mut self) -> Item {
         self.resting -= 1;
-        self.records.pop_front().map(|record| record.item)
+        self.take_oldest()
+    }
+
+    fn take_oldest(&mut self) -> Item {
+        if let Some(bytes) = self.homing.pop_front() {
+            self.homing_bytes -= bytes;
+        }
+        self.records.pop_front().expect("there is one").item
+    }
+
+    /// Fetches the chunks of the oldest items, until their records come to `bytes`.
+    pub fn bring_home(&mut self, bytes: u64, streams: &mut Streams) {
+        while let Some(Record { item, .. }) = self.records.get(self.homing.len()).filter(|_| self.homing_bytes < bytes)
+        {
+            item.transcripts.iter().for_each(|it| it.bring_home(streams));
+            let own = item.seed.as_ref().map_or(0, |it| it.charge.bytes());
+            let own = own + item.transcripts.iter().map(Transcript::bytes).sum::<u64>();
+            self.homing.push_back(own);
+            self.homing_bytes += own;
+        }
+    }
+
+    /// Says whether the oldest item has chunks on other engines, and fetches them. Some may have come, and been evicted.
+    pub fn awaits_oldest(&self, streams: &mut Streams) -> bool {
+        let transcripts = || self.records.front().into_iter().flat_map(|it| &it.item.transcripts);
+        transcripts().for_each(|it| it.bring_home(streams));
+        transcripts().flat_map(|it| it.whereabouts(streams)).any(|it| it > Whereabouts::Gone)
     }
 
     /// How many begin at or before this offset of an output.
@@ -137,9 +187,9 @@ impl Lineage {
         self.records.partition_point(|record| record.starts[port].offset <= offset) as u64
     }
 
-    /// How many come before the first that gave one of these chunks, if one did.
-    pub fn count_before_maker(&self, names: &[ChunkName]) -> Option<u64> {
-        self.records.iter().position(|record| record.item.gave_any_of(names)).map(|at| at as u64)
+    /// How many come before the first that gave one of these chunks, if one did. The `skipped` oldest don't count as that.
+    pub fn count_before_maker(&self, names: &[ChunkName], skipped: u64) -> Option<u64> {
+        (0..).zip(self.records.iter()).find(|(at, it)| *at >= skipped && it.item.gave_any_of(names)).map(|(at, _)| at)
     }
 
     pub fn into_items(self) -> impl DoubleEndedIterator<Item = Item> {

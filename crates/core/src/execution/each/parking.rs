@@ -4,7 +4,13 @@
 //! Such an item is *parked*. It needs a place again before it starts a command or a hand-off. Later
 //! items may have every place by then, and their output can't be joined before its own. So the first of them gets the
 //! whole spool, and gives way if that is not enough.
+//!
+//! A finished item that has to run again, because its output is lost, is parked in the same way while there is no place.
+//! Later items didn't expect to wait for it, and may do so in other ways, as those of a search do. So the last of them also
+//! gives way if they all stand still.
 
+use crate::Time;
+use crate::execution::hand_offs::pool_owner;
 use crate::execution::scope::Site;
 use crate::execution::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::plan::{Contents, Duty};
@@ -17,6 +23,8 @@ pub(super) struct Parking {
     parked: BTreeSet<u64>,
     /// Those of them that need a place, with the nodes that wait for it.
     waiting: BTreeMap<u64, Vec<NodeId>>,
+    /// Once a lost item has been parked, when it next looks whether those that have the places get on.
+    review_at: Option<Time>,
 }
 
 impl Parking {
@@ -31,10 +39,13 @@ impl super::Each {
     /// Whether the first unfinished item waits for a place, and this is the first that has one. It must then get memory
     /// as that item would, or neither could go on.
     pub(super) fn holds_up_front(&self, number: u64) -> bool {
-        let has_place = |it| !self.parking.parked.contains(&it) && self.item(it).is_some_and(|it| it.done.is_none());
         self.parking.waiting.contains_key(&self.front)
-            && has_place(number)
-            && !(self.front..number).rev().any(has_place)
+            && self.has_place(number)
+            && !(self.front..number).rev().any(|it| self.has_place(it))
+    }
+
+    fn has_place(&self, number: u64) -> bool {
+        !self.parking.parked.contains(&number) && self.item(number).is_some_and(|it| it.done.is_none())
     }
 }
 
@@ -53,8 +64,11 @@ fn needs_place(op: &Op) -> bool {
 impl Execution {
     /// The `each`, the number and the frame of every item around a node on this engine, if it may be parked.
     fn items_around(&self, id: NodeId) -> Vec<(NodeId, u64, FrameId)> {
+        let has_parked = |node| matches!(&self.nodes[node].state, State::Each(it) if !it.parking.parked.is_empty());
         let item = |frame: FrameId| match self.frames[frame].parent {
-            Parent::Item { node, number, .. } if self.frames[frame].plan.has_gates => Some((node, number, frame)),
+            Parent::Item { node, number, .. } if self.frames[frame].plan.has_gates || has_parked(node) => {
+                Some((node, number, frame))
+            }
             _ => None,
         };
         self.ancestry(self.nodes[id].frame).filter_map(item).collect()
@@ -90,6 +104,54 @@ impl Execution {
         }
     }
 
+    /// The item had finished, and now counts as running. An item with a `live` command might never free its place.
+    pub(super) fn park_if_placeless(&mut self, id: NodeId, number: u64) {
+        let may_wait = !self.is_linked(id) && !self.nodes[id].step().contents.has(Contents::LIVE);
+        if may_wait && self.places_taken(id) > self.each(id).width {
+            self.each(id).parking.parked.insert(number);
+            self.review_places_later(id);
+        }
+    }
+
+    fn review_places_later(&mut self, id: NodeId) {
+        let due = self.now + self.placement.standstill_time();
+        if *self.each(id).parking.review_at.get_or_insert(due) == due {
+            self.set_alarm(due, id);
+        }
+    }
+
+    fn review_places(&mut self, id: NodeId) {
+        let now = self.now;
+        let each = self.each(id);
+        if each.parking.review_at.take_if(|due| *due <= now).is_none() || each.parking.parked.is_empty() {
+            return;
+        }
+        let (front, is_stopping) = (each.front, each.stopping);
+        let last = (front..each.end()).rfind(|&number| each.has_place(number));
+        let is_due = each.parking.waiting.contains_key(&front) && self.stands_still(id);
+        self.review_places_later(id);
+        match last.filter(|_| !is_stopping && !self.nodes[id].step().contents.has(Contents::ONCE)) {
+            _ if !is_due => {}
+            Some(last) => self.redo_items(id, last),
+            // They are taken to have freed a place, since they do nothing with it.
+            None => self.unpark(id, front),
+        }
+    }
+
+    /// Whether nothing inside the node has worked for long.
+    fn stands_still(&self, id: NodeId) -> bool {
+        let is_its = |frame| matches!(self.frames[frame].parent, Parent::Item { node, .. } if node == id);
+        let is_inside = |node: NodeId| self.ancestry(self.nodes[node].frame).any(is_its);
+        !self.commands.nodes().any(is_inside)
+            && !self.hand_offs.iter().any(|(it, &node)| self.placement.has_worked_lately(it) && is_inside(node))
+    }
+
+    /// Of the width, but for the items of a pool that keeps to it by itself.
+    pub(super) fn places_taken(&mut self, id: NodeId) -> u64 {
+        let in_pool = self.placement.items_in_narrow_pool(pool_owner(id)) as u64;
+        (self.placed_items(id) + self.duplicates_in(id)).saturating_sub(in_pool)
+    }
+
     /// Whether the node may begin. If not, it is woken when its item has a place.
     pub(in crate::execution) fn has_its_place(&mut self, id: NodeId) -> bool {
         if super::ranking::is_held(self, self.nodes[id].frame) {
@@ -120,20 +182,29 @@ impl Execution {
 
     /// Parked items come before new ones, the earliest first.
     pub(super) fn unpark_items(&mut self, id: NodeId) {
+        self.review_places(id);
         while !self.each(id).parking.parked.is_empty()
-            && self.placed_items(id) + self.duplicates_in(id) < self.each(id).width
+            && self.places_taken(id) < self.each(id).width
             && let Some(number) = self.next_to_unpark(id)
         {
-            let nodes = self.each(id).parking.waiting.remove(&number).unwrap_or_default();
-            self.each(id).parking.remove(number);
-            nodes.into_iter().for_each(|node| self.wake(node));
+            self.unpark(id, number);
         }
+    }
+
+    fn unpark(&mut self, id: NodeId, number: u64) {
+        let nodes = self.each(id).parking.waiting.remove(&number).unwrap_or_default();
+        self.each(id).parking.remove(number);
+        nodes.into_iter().for_each(|node| self.wake(node));
     }
 
     /// A settled item's result is about to come. If later items got all the places first, their output could fill the
     /// spool while it waited for one of them to end.
     fn next_to_unpark(&mut self, id: NodeId) -> Option<u64> {
-        let first = *self.each(id).parking.parked.first()?;
+        let (first, front) = (*self.each(id).parking.parked.first()?, self.each(id).front);
+        // That one starts whether or not there is a place.
+        if self.each(id).item(front).and_then(|item| item.frame).is_some_and(|it| super::ranking::is_held(self, it)) {
+            return None;
+        }
         let frame = self.each(id).item(first).and_then(|item| item.frame);
         if frame.is_some_and(|frame| self.premises(frame).settled) {
             return Some(first);

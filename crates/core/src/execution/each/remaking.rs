@@ -91,8 +91,8 @@ impl<'a> Remaker<'a> {
         if execution.each(id).lineage.lost_count() == 0 || execution.each(id).stopping {
             return;
         }
-        let running = execution.placed_items(id) + execution.duplicates_in(id);
-        if running == 0 || running < execution.each(id).width && execution.has_memory_for_item(id) {
+        let has_place = execution.places_taken(id) < execution.each(id).width && !execution.has_items_to_unpark(id);
+        if has_place && (execution.placed_items(id) == 0 || execution.has_memory_for_item(id)) {
             let number = execution.each(id).lineage.pop_lost().expect("there is one");
             // It counts as running only once its steps have heard.
             execution.wake(id);

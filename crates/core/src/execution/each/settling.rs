@@ -13,9 +13,7 @@ impl Execution {
     /// Whether a joined item should stay, so that it can be settled.
     pub(super) fn awaits_settling(&self, id: NodeId, number: u64, frame: Option<FrameId>) -> bool {
         let is_acknowledged = matches!(&self.nodes[id].state, State::Each(each) if number < each.acknowledged);
-        !is_acknowledged
-            && !self.budget.is_short_of_frames()
-            && frame.is_some_and(|frame| self.is_committing(frame) || self.is_worth_settling(frame))
+        !is_acknowledged && frame.is_some_and(|frame| self.is_committing(frame) || self.is_worth_settling(frame))
     }
 
     /// Whether the node's group can't end yet anyway, because another command of it still runs. That command may be

@@ -57,6 +57,12 @@ impl<'a> Stitcher<'a> {
         each
     }
 
+    /// Whether nothing that it joins again can have the stamp that it had.
+    pub(super) fn stamps_anew(&self) -> bool {
+        let step = self.execution.nodes[self.id].step();
+        step.varies && step.contents.has(Contents::COMMAND) && self.each().stitches.place.is_none()
+    }
+
     /// For data of the head item that has this stamp in the item's own output.
     pub(super) fn stamp_for(&mut self, port: usize, own: Stamp) -> Stamp {
         let &Each { head, joined, stamp, .. } = self.each();

@@ -125,6 +125,14 @@ impl Transcript {
         self.chunks().rev().map(|trace| streams.locate(trace))
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.charge.bytes()
+    }
+
+    pub fn bring_home(&self, streams: &mut Streams) {
+        self.chunks().for_each(|trace| streams.bring_home(trace));
+    }
+
     pub fn has_chunks(&self) -> bool {
         self.first_chunk.is_some()
     }

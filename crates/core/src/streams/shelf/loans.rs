@@ -192,10 +192,15 @@ impl Shelf {
         if insists && !self.fetches.has_room && self.fetches.bytes == 0 {
             self.give_up_recalled(from);
         }
-        let lent = self.entries.iter_mut().filter(|(_, entry)| entry.lender.is_some_and(|it| it.peer.id == from.id));
-        let recalled =
-            lent.filter_map(|(&name, entry)| (!std::mem::replace(&mut entry.recalled, true)).then_some(name));
-        for name in recalled.collect::<Vec<_>>() {
+        let lent = self.entries.iter().filter(|(_, entry)| entry.lender.is_some_and(|it| it.peer.id == from.id));
+        Vec::from_iter(lent.map(|(&name, _)| name)).into_iter().for_each(|name| self.bring_home(name));
+    }
+
+    /// Fetches the chunk, and then lets its lender go.
+    pub fn bring_home(&mut self, name: ChunkName) {
+        let entry = self.entries.get_mut(&name).expect("the chunk exists");
+        let is_new = entry.lender.is_some() && !std::mem::replace(&mut entry.recalled, true);
+        if is_new || entry.fetch == Fetch::No && !entry.is_here() {
             self.fetch_later(name);
             self.touch(name);
         }

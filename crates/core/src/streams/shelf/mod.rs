@@ -99,7 +99,7 @@ struct Entry {
     slices: BTreeMap<u32, Bytes>,
     /// The streams whose readers wait for its bytes.
     wanted: Vec<StreamId>,
-    /// Whether its lender has recalled it.
+    /// Whether this engine is to take it off its lender.
     recalled: bool,
     /// Engines that wait for it, and the last that asked.
     askers: Vec<Peer>,
