@@ -1,7 +1,8 @@
 # late-reader-reruns-successors-items
 
 Status: open
-Part: 2
+Class: C
+Group: 8
 Summary: After the engine of an `each` is lost, its remaining items may run twice if a reader that starts late needs the first ones again.
 
 - **Found by:** the simulator's bound on bystanders, in 1 of 6,000 seeds with only kills.

@@ -1,7 +1,8 @@
 # stamps-grow-with-retries
 
 Status: open
-Part: 2
+Class: B
+Group: 8
 Summary: Each retry or loss of an item that had printed adds 16 bytes to the later checkpoints of its `each` and of its readers, for good.
 
 - **Found by:** a model, by reading. It was a part of [indexes-still-grow](indexes-still-grow.md).
