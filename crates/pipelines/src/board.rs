@@ -19,8 +19,8 @@ const GITHUB_POSTS_MAX: u32 = 980;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub run: String,
-    /// A later run's is higher.
-    pub number: i64,
+    /// That in its group, which is a time, and stays if the queue is moved.
+    pub number: u64,
     pub trigger: Trigger,
     pub has_started: bool,
     pub ended_at: Option<f64>,
@@ -251,7 +251,7 @@ mod tests {
     use serde_json::json;
 
     /// Gives what is then sent.
-    fn report(board: &mut Board, forge: Forge, (kind, number): (Kind, i64), state: State) -> Vec<State> {
+    fn report(board: &mut Board, forge: Forge, (kind, number): (Kind, u64), state: State) -> Vec<State> {
         let trigger = json!({ "pipeline": "web", "kind": kind, "repository": "", "ref": "refs/heads/main", "commit": "",
             "is_fork": false, "is_protected": false });
         board.report(Claim {
@@ -281,6 +281,20 @@ mod tests {
             Vec::from_iter((2001..4000).flat_map(|it| run(it, [State::Failed, State::Succeeded][it as usize % 2])));
         assert!(sent.len() < 998 && sent.last() == Some(&State::Stopped));
         assert_eq!(board.claims.len(), 1);
+    }
+
+    #[test]
+    fn a_sender_that_wakes_after_the_last_echo_has_its_status_sent_over() {
+        let mut board = Board::default();
+        report(&mut board, Forge::Gitea, (Kind::Push, 1), State::Running);
+        board.claims[0].own.state = State::Failed;
+        let stale = board.begin(Forge::Gitea, 1.0).unwrap();
+        board.claims[0].own.state = State::Succeeded;
+        let fresh = board.begin(Forge::Gitea, 1.0).unwrap();
+        board.shown[0].echoes.clear();
+        // The forge may have taken them in the other order.
+        [stale, fresh].into_iter().for_each(|post| _ = board.finish(post, &Answer::Taken, 1.0));
+        assert_eq!(board.begin(Forge::Gitea, 1.0).unwrap().status.state, State::Succeeded);
     }
 
     #[test]
