@@ -27,9 +27,16 @@ pub struct Approval {
     /// The path of the step that asks. Before 0.4.0 there was none, and all steps that gave one name shared its answer.
     #[serde(default)]
     step: Option<Vec<u64>>,
+    /// The [mark](offshoot_storage::Store::mark) of the journal that it was asked from.
+    #[serde(default, skip_serializing_if = "is_unmarked")]
+    mark: u64,
     /// How the names of its notes start.
     #[serde(skip)]
     key: String,
+}
+
+fn is_unmarked(mark: &u64) -> bool {
+    *mark == 0
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,17 +110,30 @@ impl Approvals {
         names: &[String],
         by: &[String],
         seconds: f64,
+        mark: impl Fn() -> io::Result<u64>,
     ) -> io::Result<Approval> {
         for name in names {
             let (key, asked_at) = (format!("{run_id}-{}", &blake3::hash(name.as_bytes()).to_hex()[..32]), now());
-            let (name, by, deadline) = (name.clone(), by.into(), asked_at + seconds);
-            let asked = Approval { name, by, asked_at, deadline, answer: None, step: Some(step.into()), key };
-            let first = self.write_if_new(&asked.key, ASKED, &asked).and_then(|()| self.get(&asked.key))?;
+            if self.read::<Approval>(&key, ASKED)?.is_none() {
+                let (name, by, deadline, step) = (name.clone(), by.into(), asked_at + seconds, Some(step.into()));
+                let asked =
+                    Approval { name, by, asked_at, deadline, answer: None, step, mark: mark()?, key: key.clone() };
+                self.write_if_new(&key, ASKED, &asked)?;
+            }
+            let first = self.get(&key)?;
             if first.step.as_ref().is_none_or(|first| first == step) {
                 return Ok(first);
             }
         }
         Err(io::Error::other("another approval has its name"))
+    }
+
+    /// Withdraws the questions that the journal doesn't know, as after its restore. What they were about may be made anew, so
+    /// only a rejection stands.
+    pub fn forget_after(&self, last_mark: u64) -> io::Result<()> {
+        let is_rejected = |it: &Approval| it.answer.as_ref().is_some_and(|it| it.verdict == Verdict::Rejected);
+        let unknown = self.all()?.into_iter().filter(|it| it.mark > last_mark && !is_rejected(it));
+        unknown.into_iter().try_for_each(|it| [ANSWERED, ASKED].iter().try_for_each(|end| self.remove(&it.key, end)))
     }
 
     /// Looks for its answer, which is a timeout once the deadline has passed.
@@ -189,6 +209,18 @@ impl Approvals {
             },
         };
         Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
+    }
+
+    fn remove(&self, key: &str, suffix: &str) -> io::Result<()> {
+        match self {
+            Self::Store(url) => notes::remove(&format!("{url}/{key}{suffix}")).map_err(io::Error::other)?,
+            Self::Folder(folder) => {
+                _ = std::fs::remove_file(folder.join(format!("{key}{suffix}")));
+                offshoot_os::sync_dir(folder)?;
+            }
+        }
+        let stays = self.read::<serde::de::IgnoredAny>(key, suffix)?.is_some();
+        if stays { Err(io::Error::other(format!("`{key}{suffix}` can't be removed"))) } else { Ok(()) }
     }
 
     fn write_if_new(&self, key: &str, suffix: &str, content: &impl Serialize) -> io::Result<()> {

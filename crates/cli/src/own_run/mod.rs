@@ -2,10 +2,18 @@
 
 mod approval;
 
+use crate::error::Error;
 use offshoot_builtins::own_run::{self, OWN_RUN};
+use offshoot_graph::Program;
 use offshoot_run::Record;
-use offshoot_treatment::{Fault, Start, Treatment};
+use offshoot_run::approvals::Approvals;
+use offshoot_storage::Store;
+use offshoot_treatment::{Fault, Hidden, Start, Treatment};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, Weak};
+
+/// That of the root, once it has one.
+static STORE: OnceLock<Weak<Store>> = OnceLock::new();
 
 struct OwnRun {
     state: PathBuf,
@@ -21,6 +29,19 @@ pub fn begin(state: &Path, record: &Record, is_served: bool) {
         url: record.url.clone(),
         is_served,
     }));
+}
+
+/// Ties the run's approvals to its journal, which may have been restored without them.
+pub fn attach(store: &Arc<Store>, state: &Path, program: &Program) -> Result<(), Error> {
+    _ = STORE.set(Arc::downgrade(store));
+    let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+    if store.incarnation() == 1 || !nodes.any(|node| Hidden::of(&node.op) == Some(Hidden::Approval)) {
+        return Ok(());
+    }
+    let last = store.last_mark().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+    Approvals::of(state)
+        .forget_after(last)
+        .map_err(|error| Error::invalid(format!("cannot use the run's approvals: {error}")))
 }
 
 impl own_run::OwnRun for OwnRun {
