@@ -89,6 +89,8 @@ pub struct Prepared {
     pub briefing: Option<Briefing>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
+    /// That of the root which this one carries on for, after an outage.
+    pub request: Option<u64>,
 }
 
 /// The same with all that it needs from this machine.
@@ -205,7 +207,7 @@ impl Ready {
         let Self { prepared, secrets, orchestrator, events, way_back } = self;
         let (group, step_seed) = (prepared.place().cloned(), prepared.record.step_seed());
         let fence = group.as_ref().map(|place| place.member.number);
-        let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
+        let Prepared { record, mut program, arguments, mut options, briefing, ended, .. } = prepared;
         let umask = record.umask.or_else(offshoot_os::own_umask);
         offshoot_os::set_umask(umask);
         briefing.iter().for_each(|briefing| briefing.cap(&mut options));
@@ -236,7 +238,7 @@ impl Ready {
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
         let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
         let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
-        let request = briefing.as_ref().and_then(|briefing| briefing.request);
+        let request = briefing.as_ref().map_or(way_back.as_ref().map(|way| way.request), |briefing| briefing.request);
         let secret_history = (!secrets.is_empty()).then(|| match &briefing {
             Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
             None => SecretHistory::of_user(&record.id),

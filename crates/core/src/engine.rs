@@ -47,6 +47,8 @@ pub struct Run {
     pub seed: u64,
     /// `main` is to end like this without starting, so that only `finally` runs.
     pub ended: Option<Outcome>,
+    /// The last that an earlier root has noted.
+    pub last_ending: Option<crate::MainEnding>,
     pub succession: Option<Succession>,
 }
 
@@ -481,6 +483,11 @@ impl Engine {
         self.coordinator.as_ref()?.outcome_before_finally()
     }
 
+    /// Root only: how `main` has failed, if no later root may go back into it unasked. The journal may not have it yet.
+    pub fn standing_failure(&self) -> Option<&Outcome> {
+        self.coordinator.as_ref()?.standing_failure()
+    }
+
     /// Root only, once it will never be driven again: what to journal so that the next root needn't outwait its engines.
     pub fn record_before_finally(&self) -> Option<Vec<u8>> {
         self.coordinator.as_ref()?.record_before_finally()
@@ -538,7 +545,7 @@ impl Engine {
             coordinator.end_run(outcome);
         } else if self.life == Life::Running {
             let is_saving = self.execution.may_have_output_to_save();
-            self.tell_root(ToRoot::Fail(outcome));
+            self.tell_root(ToRoot::Fail(outcome.into()));
             if is_saving {
                 self.execution.begin_saving();
             } else {

@@ -57,6 +57,7 @@ fn start(record: &[u8]) -> Result<Engine, String> {
         forecast: Default::default(),
         seed: 0,
         ended: None,
+        last_ending: None,
     };
     Engine::root(setup, run, Time::ZERO)
 }

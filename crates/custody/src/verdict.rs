@@ -116,6 +116,11 @@ impl Stop {
         self.ending.as_ref().map(|ending| ending.outcome.status)
     }
 
+    /// It has died, or lost touch with its state, before the end of a run that had failed.
+    pub fn is_cut_short(&self) -> bool {
+        self.ending.as_ref().is_none_or(|it| it.owes_finally && it.outcome.is_recalled)
+    }
+
     /// It has died, and so hasn't tidied up.
     pub fn is_abrupt(&self) -> bool {
         self.ending.is_none() && !self.is_untried
@@ -140,7 +145,7 @@ pub(crate) fn verdict(claim: &Claim, stop: &Stop, Service { has_replicas, resume
     match (&stop.ending, stop.cause) {
         // A root of an earlier release gives no cause when its machine shuts down.
         (Some(RootEnding { outcome, owes_finally, refusal, .. }), None)
-            if status != Some(Status::Cancelled) || claim.is_cancelling || stop.is_cancelled_by_hand =>
+            if status != Some(Status::Cancelled) || claim.is_cancelling || stop.is_cancelled_by_hand || outcome.is_recalled =>
         {
             let owes_finally = *owes_finally || stop.has_left_earlier_root && outcome.status != Status::Succeeded;
             let verdict =

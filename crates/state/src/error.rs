@@ -24,9 +24,13 @@ impl From<Fault> for Error {
 
 fn message(fault: &Fault) -> &str {
     match fault {
-        Fault::Failed(message) | Fault::Trouble(message) | Fault::OverLimit(message) | Fault::Diverged(message) => {
-            message
-        }
+        Fault::Failed(message)
+        | Fault::Trouble(message)
+        | Fault::Outage(message)
+        | Fault::Outdated(message)
+        | Fault::NoRoom(message)
+        | Fault::OverLimit(message)
+        | Fault::Diverged(message) => message,
         Fault::StaleState => "staged data is missing",
         Fault::OnlyOnRoot => "only the root can do this",
     }

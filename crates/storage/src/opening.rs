@@ -248,7 +248,7 @@ impl Recalled {
     }
 
     fn into_store(self, take_record: TakeRecord) -> Result<(Arc<Store>, Vec<u8>)> {
-        let Self { root, run, .. } = self;
+        let Self { root, run, summary, .. } = self;
         root.journal.append(&Entry::Incarnation(root.incarnation))?;
         root.journal.sync()?;
         // Each is held back until the next, since it may have been revoked.
@@ -263,6 +263,8 @@ impl Recalled {
             _ => {}
         })?;
         last.iter().chain(&salvaged).for_each(|record| take_record(record));
-        Ok((Arc::new(Store::with(Some(root))), run))
+        let mut store = Store::with(Some(root));
+        store.last_ending = summary.ending;
+        Ok((Arc::new(store), run))
     }
 }

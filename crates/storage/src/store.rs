@@ -38,6 +38,7 @@ pub struct Recovered {
 /// The run's record and its local sources and sinks. `append`, `commit` and `compact` are for one thread.
 pub struct Store {
     root: Option<SinkRoot>,
+    pub(crate) last_ending: Option<Vec<u8>>,
     pub(crate) stdin: Arc<Intake>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
@@ -48,6 +49,7 @@ impl Store {
     pub(crate) fn with(root: Option<SinkRoot>) -> Self {
         Self {
             root,
+            last_ending: None,
             stdin: Arc::default(),
             line: OnceLock::new(),
             reach: Reach::default(),
@@ -164,6 +166,16 @@ impl Store {
             root.journal.append(&Entry::Record(record))?;
         }
         if sync { self.sync() } else { Ok(()) }
+    }
+
+    /// Says for good how `main` has ended, or that it goes on again. Any thread may, and also after a commit has failed.
+    pub fn note_ending(&self, note: Option<Vec<u8>>) -> Result<(), Fault> {
+        self.root()?.journal.append(&Entry::Ending(note)).and_then(|()| self.sync())
+    }
+
+    /// The last that an earlier root has given to [`Self::note_ending`].
+    pub fn last_ending(&self) -> Option<&[u8]> {
+        self.last_ending.as_deref()
     }
 
     /// Makes the journal durable, with the folders that lead to it.
@@ -340,7 +352,7 @@ impl Store {
     pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let root = self.root()?;
         let revise = |summary: &mut Summary| {
-            summary.secrets = None;
+            (summary.secrets, summary.ending) = (None, None);
             if let Some(header) = &mut summary.header {
                 revise_run(&mut header.run);
             }

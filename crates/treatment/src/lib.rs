@@ -202,6 +202,12 @@ pub enum Fault {
     Failed(String),
     /// The engine's own, such as a bad disk. The run ends as `failed`, whatever is around the step.
     Trouble(String),
+    /// The same for an object store that may be back later.
+    Outage(String),
+    /// The same if what the run rests on has changed, so that only a new run gets on.
+    Outdated(String),
+    /// A disk is full. The run ends as `over_limit`.
+    NoRoom(String),
     /// The run ends as `over_limit`.
     OverLimit(String),
     /// The run ends as `diverged`.

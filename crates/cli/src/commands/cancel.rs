@@ -87,7 +87,12 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
         false => say!("the run's root has died. Any commands that it left frozen are given up"),
     }
     let cancelled = Outcome::new(Status::Cancelled, "the run was cancelled");
-    let Outcome { message, .. } =
-        resume::resume(state, Default::default(), Default::default(), None, Some(cancelled.clone()), treatments)?;
-    if message == cancelled.message { Ok(()) } else { Err(Error::failed(message)) }
+    let outcome = resume::resume(state, Default::default(), Default::default(), None, Some(cancelled), treatments)?;
+    match outcome.status {
+        _ if outcome.is_finally_unfinished => return Err(Error::failed(outcome.message)),
+        Status::Cancelled => {}
+        status if outcome.is_recalled => say!("the run ended as `{}` before it could be cancelled", status.name()),
+        _ => return Err(Error::failed(outcome.message)),
+    }
+    Ok(())
 }

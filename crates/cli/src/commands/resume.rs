@@ -63,6 +63,7 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
         .briefing(state)
         .and_then(|briefing| {
             let ended = briefing.as_ref().and_then(|briefing| briefing.ended.clone());
+            let ended = ended.or_else(|| args.answers.returned.failure(state));
             resume(state, args.options, args.answers, briefing, ended, treatments)
         })
         .map_err(|error| args.served.allow_for_cancel(error))
@@ -177,6 +178,7 @@ pub fn resume(
         options,
         briefing,
         ended,
+        request: returned.request,
     };
     let (term, only_ends, timeout) = (prepared.term().cloned(), prepared.ended.is_some(), prepared.options.timeout);
     let ready = prepared.get_ready(state, true, || successor.is_cancelled())?;

@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::wire::{Begun, FromRoot};
-use crate::{Action, CommandEnding, EngineId, Event, Finished, LogPlace, LogTail, Memo, Time};
+use crate::{Action, CommandEnding, EngineId, Event, FailedStep, FailureKind, Finished, LogPlace, LogTail, Memo, Time};
 use offshoot_graph::{Attachment, Findings, Usage};
 use std::collections::BTreeMap;
 
@@ -91,11 +91,16 @@ impl Coordinator {
 
     /// Adds the failures that came before this end, and that nothing else would name.
     pub(super) fn with_failed_steps(&mut self, mut outcome: crate::Outcome) -> crate::Outcome {
+        if let Some(step) = outcome.subgraph.clone().filter(|_| outcome.failures.is_empty()) {
+            outcome.failures.push(FailedStep { step, kind: outcome.kind, exit_code: outcome.exit_code });
+        }
         for command in self.commands.values_mut().filter(|_| outcome.status != crate::Status::Succeeded) {
             if let Some(step) =
                 command.failed_step.take().filter(|_| outcome.message.len() < EXTENDED_MESSAGE_BYTES_MAX)
             {
-                outcome.message += &format!(". `{}/{step}` had failed too", command.name);
+                let step = format!("{}/{step}", command.name);
+                outcome.message += &format!(". `{step}` had failed too");
+                outcome.failures.push(FailedStep { step, kind: FailureKind::Own, exit_code: None });
             }
         }
         outcome

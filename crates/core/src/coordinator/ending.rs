@@ -102,7 +102,7 @@ impl Coordinator {
             Stage::Main { .. } if self.is_winding_up() => {}
             // Neither `resume` nor `--reuse` should have to build again because a test failed at once.
             Stage::Main { .. } if is_programs_own(&outcome) && self.once.engines().is_empty() => {
-                self.failure = Some((outcome, self.now + WINDING_UP_MAX));
+                self.fail_by(outcome, self.now + WINDING_UP_MAX);
                 self.direct(Directive::WindUp);
             }
             _ if outcome.status == Status::Succeeded => self.end_now(outcome),
@@ -117,7 +117,7 @@ impl Coordinator {
         if engines.is_empty() || self.is_winding_up() || !matches!(self.stage, Stage::Main { .. }) {
             return self.end_now(outcome);
         }
-        self.failure = Some((self.with_failed_steps(outcome), self.saving_deadline()));
+        self.fail_by(outcome, self.saving_deadline());
         self.saving = Some(Saving { engines, ..Saving::default() });
         let at_work = self.members.values().filter(|member| member.parent.is_some()).map(|member| member.peer);
         Vec::from_iter(at_work).into_iter().for_each(|to| self.tell(to, FromRoot::SaveLastOutput));
@@ -125,6 +125,12 @@ impl Coordinator {
         self.spend_all_tokens();
         self.direct(Directive::SaveLastOutput);
         self.direct(Directive::WindUp);
+    }
+
+    fn fail_by(&mut self, outcome: Outcome, deadline: Time) {
+        let outcome = self.with_failed_steps(outcome);
+        self.note_if_standing(&outcome);
+        self.failure = Some((outcome, deadline));
     }
 
     fn saving_deadline(&self) -> Time {
@@ -176,6 +182,9 @@ impl Coordinator {
     fn end_now(&mut self, outcome: Outcome) {
         let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
         let outcome = self.with_failed_steps(outcome);
+        if matches!(self.stage, Stage::Main { .. }) {
+            self.note_if_standing(&outcome);
+        }
         let was_cancelled = self.saving.take().is_some_and(|saving| saving.was_cancelled);
         if is_programs_own(&outcome) {
             self.direct(Directive::CloseJobs);
@@ -242,6 +251,9 @@ impl Coordinator {
         }
         if is_conclusion && let Stage::Stopping { main, concluding: Some(_), .. } = &self.stage {
             let may_be_undone = main.status != Status::Succeeded && self.may_finally_undo();
+            if !matches!(main.status, Status::Succeeded | Status::Cancelled) {
+                self.standing_failure = Some(Outcome { may_be_undone, ..main.clone() });
+            }
             self.stage = Stage::Finally(Outcome { may_be_undone, ..main.clone() });
             self.deadline = self.now.checked_add(self.settings.finally_timeout);
             self.start_main();
@@ -291,6 +303,7 @@ impl Coordinator {
 
     /// For a run whose `main` isn't to go on. The last root's engines may have a lease left.
     pub(super) fn start_ended(&mut self, main: Outcome) {
+        self.standing_failure = Some(main.clone()).filter(Outcome::stands);
         if self.awaits_finally() {
             (self.stage, self.deadline) = (Stage::Stopping { main, concluding: None, was_cancelled: false }, None);
             self.spend_all_tokens();
@@ -361,8 +374,8 @@ impl Coordinator {
         if self.departing.earliest().is_some() || self.orphans_until.is_some() || self.orphans.are_of_earlier_root() {
             return false;
         }
-        let (id, succeeded) = (*concluding.insert(self.outbox.new_id()), main.status == Status::Succeeded);
-        self.outbox.act(Action::Journal(JournalOrder::Conclude { id, succeeded }));
+        let (id, main) = (*concluding.insert(self.outbox.new_id()), main.clone());
+        self.outbox.act(Action::Journal(JournalOrder::Conclude { id, ending: self.ending(main) }));
         true
     }
 
@@ -394,11 +407,13 @@ fn is_programs_own(outcome: &Outcome) -> bool {
 
 /// How a run ends if its `finally` is stopped by `cause`.
 fn unfinished(main: &Outcome, cause: Outcome) -> Outcome {
-    match main.status {
+    let outcome = match main.status {
         Status::Succeeded => cause,
         _ => Outcome {
             message: format!("{}\n`finally` did not finish: {}", main.message, cause.message),
+            failures: [&main.failures[..], &cause.failures].concat(),
             ..main.clone()
         },
-    }
+    };
+    Outcome { is_finally_unfinished: true, ..outcome }
 }

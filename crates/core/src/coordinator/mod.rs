@@ -18,6 +18,7 @@ mod reprieves;
 mod requests;
 mod room;
 mod roster;
+mod standing;
 mod suspects;
 mod validation;
 
@@ -112,6 +113,8 @@ pub(crate) struct Coordinator {
     stage: Stage,
     /// The failure that ends `main`, and until when finished work may be settled first.
     failure: Option<(Outcome, Time)>,
+    /// How `main` has failed, if that is for good.
+    standing_failure: Option<Outcome>,
     saving: Option<ending::Saving>,
     /// When the stage's time is up.
     deadline: Option<Time>,
@@ -140,7 +143,8 @@ impl Coordinator {
     pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
         let mut broker = Broker::new(settings.policy.clone(), quiet_time(settings.lease), me.id, run.seed);
-        if !settings.single && run.ended.is_none() {
+        let ended = standing::recall(run.last_ending.as_ref(), settings.request, run.ended);
+        if !settings.single && ended.is_none() {
             broker.forecast(now, run.forecast);
         }
         let checkpoints = CheckpointStore::new(&setup.settings.limits, setup.archive.clone());
@@ -179,6 +183,7 @@ impl Coordinator {
             lost_in_silence: Deadlines::default(),
             orphans_until: None,
             failure: None,
+            standing_failure: None,
             orphans: orphans::Orphans::new(run.succession),
             images: images::Images::default(),
             parking: parking::Parking::default(),
@@ -194,9 +199,12 @@ impl Coordinator {
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}
         coordinator.review_patience(false);
-        match run.ended {
+        match ended {
             Some(outcome) => coordinator.start_ended(outcome),
-            None => coordinator.start_main(),
+            None => {
+                coordinator.forget_ending(run.last_ending.as_ref());
+                coordinator.start_main();
+            }
         }
         Ok((coordinator, checkpoints))
     }
@@ -354,7 +362,7 @@ impl Coordinator {
                     self.tell(from, FromRoot::Gone(engines));
                 }
             }
-            ToRoot::Fail(outcome) => self.end_run(outcome),
+            ToRoot::Fail(outcome) => self.end_run(*outcome),
             ToRoot::Report { query, buffered_bytes, spooled_bytes, holds_failure, parts } => {
                 self.on_report(from.id, query, (buffered_bytes, spooled_bytes), holds_failure, parts);
             }

@@ -4,6 +4,7 @@ mod archive;
 mod finished;
 mod hashing;
 mod job;
+mod outcome;
 mod report;
 mod settings;
 mod tapes;
@@ -14,8 +15,9 @@ pub(crate) use hashing::HashBacklog;
 pub use hashing::Hashing;
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
+pub use outcome::{Comeback, FailedStep, FailureKind, MainEnding, Outcome, Parked};
 pub use report::{
-    Awaited, Comeback, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, Outcome, Parked,
+    Awaited, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, 
     Part, Reply, Request, Status, Wait, Waited,
 };
 pub use settings::{Limits, Settings};
@@ -301,7 +303,10 @@ pub enum JournalOrder {
     Seal,
     /// Replaces every earlier record.
     Compact { records: Vec<Record> },
-    /// `finally` is about to start. Answer only if the run is still this root's. If it has `succeeded`, first do all
+    /// Sync this in place of any earlier one, for the next root's [`crate::Run::last_ending`]. It rests on no record, so do it
+    /// even if one has failed.
+    NoteEnding(Option<Box<MainEnding>>),
+    /// `finally` is about to start. Note the ending, and answer only if the run is still this root's. For a success, first do all
     /// that could still fail it, such as writing out `stdout`. Later orders mustn't wait for that.
-    Conclude { id: u64, succeeded: bool },
+    Conclude { id: u64, ending: Box<MainEnding> },
 }

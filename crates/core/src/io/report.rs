@@ -1,7 +1,6 @@
 //! What the root tells its user, and what the user can ask of it.
 
 use offshoot_fleet::EngineId;
-use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 
 /// The events about engines and commands. Those about outputs come from the sinks' storage.
@@ -194,77 +193,6 @@ impl Status {
             Self::Diverged => "diverged",
             Self::OverLimit => "over_limit",
             Self::Cancelled => "cancelled",
-        }
-    }
-}
-
-/// How a run ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outcome {
-    pub status: Status,
-    pub message: String,
-    pub subgraph: Option<String>,
-    /// The status of the command that failed.
-    pub exit_code: Option<i64>,
-    pub engine_seconds: f64,
-    pub bytes_redone: u64,
-    /// Whether the program itself failed, on its data or its own limits, as it would again after a `resume`.
-    #[serde(default)]
-    pub recurs: bool,
-    /// Whether `finally` may have undone a step that a command waits for. `resume` wouldn't repeat that step.
-    #[serde(default)]
-    pub may_be_undone: bool,
-    /// The root has cancelled itself, since the run only waits.
-    #[serde(default)]
-    pub parked: Option<Box<Parked>>,
-}
-
-/// What a run waits for without a root, besides any approvals.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parked {
-    pub shortfall: Option<offshoot_fleet::Shortfall>,
-    pub timeout_left: Option<std::time::Duration>,
-}
-
-/// What a root is told if the last one was parked for an engine.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Comeback {
-    pub subgraph: String,
-    pub needs: offshoot_graph::Needs,
-    pub deadline_left: std::time::Duration,
-}
-
-impl Outcome {
-    pub fn new(status: Status, message: impl Into<String>) -> Self {
-        let (subgraph, exit_code, engine_seconds, bytes_redone, recurs, may_be_undone) = Default::default();
-        Self {
-            status,
-            message: message.into(),
-            subgraph,
-            exit_code,
-            engine_seconds,
-            bytes_redone,
-            recurs,
-            may_be_undone,
-            parked: None,
-        }
-    }
-
-    /// A failure of one subgraph, whose name starts the message.
-    pub(crate) fn of(subgraph: &str, status: Status, message: &str) -> Self {
-        let subgraph = if subgraph.is_empty() { "main" } else { subgraph };
-        Self { subgraph: Some(subgraph.into()), ..Self::new(status, format!("{subgraph}: {message}")) }
-    }
-}
-
-impl From<Fault> for Outcome {
-    fn from(fault: Fault) -> Self {
-        match fault {
-            Fault::Failed(message) | Fault::Trouble(message) => Self::new(Status::Failed, message),
-            Fault::OverLimit(message) => Self::new(Status::OverLimit, message),
-            Fault::Diverged(message) => Self::new(Status::Diverged, message),
-            Fault::OnlyOnRoot => Self::new(Status::Failed, "it can run only on the root"),
-            Fault::StaleState => Self::new(Status::Failed, "acknowledged output is missing or was changed"),
         }
     }
 }

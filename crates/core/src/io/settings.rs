@@ -36,8 +36,8 @@ pub struct Settings {
     pub step_seed: [u8; 32],
     /// The run's number in its group.
     pub fence: Option<u64>,
-    /// Tells one request to run or resume from the next, if a service may start several roots for it. Failures under
-    /// `keep_going` stand until it changes.
+    /// Tells one request to run or resume from the next, if several roots may start for it unasked. Failures stand
+    /// until it changes.
     pub request: Option<u64>,
     pub policy: Policy,
     pub limits: Limits,

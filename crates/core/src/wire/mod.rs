@@ -640,7 +640,7 @@ pub(crate) enum ToRoot {
     Redone(u64),
     /// Which of these engines are gone?
     WhoIsGone(Vec<EngineId>),
-    Fail(Outcome),
+    Fail(Box<Outcome>),
     Report {
         query: u64,
         buffered_bytes: u64,

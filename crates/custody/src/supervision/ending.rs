@@ -51,16 +51,20 @@ impl<D: Driver> Supervision<D> {
             return self.finish(status, message, refusal.map(|ending| ending.time)).await;
         }
         let (message, mut deaths) = (shortened(message), 0);
+        // A root that has left its `finally` to the next knows the step at fault.
+        let own = last.ending.as_ref().filter(|it| it.cause.is_none() && it.outcome.status == status);
+        let ended = own.map_or_else(|| Outcome::new(status, ""), |ending| ending.outcome.clone());
+        let ended = Outcome { message: message.clone(), ..ended };
         let stop = loop {
             self.has_root_elsewhere |= self.driver.leave_host();
-            let end = self.driver.run_root(StartMode::WindUp(Outcome::new(status, &*message))).await;
+            let end = self.driver.run_root(StartMode::WindUp(ended.clone())).await;
             let stop = self.examine(end).await;
             match stop.cause {
                 Some(Cause::FullDisk) => self.driver.wait_for_any_room().await,
                 Some(Cause::Outage) => {}
                 // It was killed or shut down, or lost touch with its state.
                 Some(Cause::Stopped) if deaths < self.service.resumes_max => deaths += 1,
-                None if stop.ending.is_none() && deaths < self.service.resumes_max => deaths += 1,
+                None if stop.is_cut_short() && deaths < self.service.resumes_max => deaths += 1,
                 _ => break stop,
             }
             if self.heir().await.is_some() {
@@ -71,7 +75,8 @@ impl<D: Driver> Supervision<D> {
         };
         let (status, message) = match &stop.ending {
             Some(RootEnding { outcome, owes_finally, .. })
-                if outcome.status == Status::Succeeded || outcome.status == status && !owes_finally =>
+                if outcome.status == Status::Succeeded
+                    || (outcome.status == status || outcome.is_recalled) && !owes_finally =>
             {
                 (outcome.status, outcome.message.clone())
             }

@@ -2,7 +2,7 @@
 
 use super::standing::exit_if_displaced;
 use crate::intermittent::Receiver;
-use offshoot_core::{Ack, Input, JournalOrder, Record};
+use offshoot_core::{Ack, Input, JournalOrder, MainEnding, Record};
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
 
@@ -28,13 +28,13 @@ struct Group {
 /// Runs until the queue closes. Nothing is written after a failure, since later records may rest on the lost one. But
 /// a commit rests only on those that were answered. So after one has failed, others still save what a `once` or `live`
 /// command has given.
-/// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health if the run has succeeded.
+/// `conclude` is given each [`JournalOrder::Conclude`], with the journal's health.
 /// `before_claim` may give a refusal for the `once` or `live` commands that are about to start.
 pub async fn write(
     store: &Store,
     mut orders: Receiver<JournalOrder>,
     answer: impl Fn(Vec<Input>) + Clone + Send + 'static,
-    conclude: impl Fn(u64, Option<Result<(), Fault>>),
+    conclude: impl Fn(u64, Box<MainEnding>, Result<(), Fault>),
     before_commit: impl Fn() -> Result<(), Fault>,
     before_claim: impl Fn() -> Result<Option<Fault>, Fault>,
 ) {
@@ -64,9 +64,14 @@ pub async fn write(
                 continue;
             }
             JournalOrder::Seal => health.and_then(|()| store.seal()),
-            JournalOrder::Conclude { id, succeeded } => {
+            JournalOrder::NoteEnding(ending) => {
                 exit_if_displaced(store);
-                conclude(id, succeeded.then(|| health.clone()));
+                let noted = super::interruption::note_ending(store, ending.as_deref());
+                health.and(noted)
+            }
+            JournalOrder::Conclude { id, ending } => {
+                exit_if_displaced(store);
+                conclude(id, ending, health.clone());
                 continue;
             }
             commit @ JournalOrder::Commit { .. } => {
@@ -196,7 +201,7 @@ mod tests {
             store,
             queue,
             move |inputs| answered.send(inputs.into_iter().filter_map(result).collect()).unwrap(),
-            |_, _| (),
+            |_, _, _| (),
             || Ok(()),
             || Ok(None),
         )
@@ -224,7 +229,7 @@ mod tests {
             record: "a".into(),
             acks: vec![Ack { state: "not a sink's state".into(), sink: Default::default() }],
         };
-        let end_of_group = JournalOrder::Conclude { id: 0, succeeded: false };
+        let end_of_group = JournalOrder::Allowance(0);
         let orders = vec![wrong, end_of_group, JournalOrder::Append { record: "b".into() }, commit(2, "c")];
         assert_eq!(answers(&store, orders), [vec![(1, false)], vec![], vec![(2, false)]]);
         drop(store);

@@ -2,7 +2,7 @@
 
 use super::checkpoints::Checkpoints;
 use super::events::{EventFile, Line, OwnTime, Totals};
-use super::interruption::Interruption;
+use super::interruption::{self, Interruption};
 use super::logs::{LogInput, LogWriter};
 use super::ownership::{Loss, Watch};
 use super::records::Records;
@@ -16,7 +16,7 @@ use crate::leases::LeaseThread;
 use crate::masking::with_earlier_secrets;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
-use offshoot_core::{Engine, EngineId, Input, JournalOrder, Outcome, Run, Setup, Status};
+use offshoot_core::{Engine, EngineId, Input, JournalOrder, MainEnding, Outcome, Run, Setup, Status};
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
@@ -215,6 +215,7 @@ impl Live {
             forecast,
             seed,
             ended: launch.ended.or(cancelled),
+            last_ending: interruption::last_ending(&root.store)?,
             succession: launch.root_name.map(|name| offshoot_core::Succession {
                 incarnation: root.store.incarnation(),
                 name,
@@ -354,8 +355,13 @@ impl Live {
         // With a `finally`, this was asked before it could start.
         own.iter().filter(|_| !has_finally).for_each(|outcome| _ = interruption.judge(outcome));
         let own = own.or(interruption.found().map(|(_, outcome)| outcome));
-        let mut loss = ownership.loss(own.as_ref().map(|outcome| outcome.status), may_return);
-        let outcome = loss.map(Loss::outcome).or(own).expect("only a loss or an interruption stops a root's core");
+        let mut loss = ownership.loss(own.as_ref(), may_return);
+        // The store may not have it, so the next root is told through the local folder.
+        let failure = core.standing_failure().filter(|_| loss == Some(Loss::OutOfTouch));
+        let failure = failure.map(|outcome| Outcome { is_recalled: true, ..outcome.clone() });
+        let has_failed = failure.is_some();
+        let outcome = failure.or(loss.map(Loss::outcome)).or(own);
+        let outcome = outcome.expect("only a loss or an interruption stops a root's core");
         let OwnTime { seconds: engine_seconds, kinds } = core.engine_time_by_kind(offshoot_os::now()).into();
         let (mut outcome, added_engine_seconds) = earlier.complete(Outcome { engine_seconds, ..outcome });
         standing.explain(&mut outcome);
@@ -400,6 +406,7 @@ impl Live {
                 (Some(Loss::Replaced), _) => {
                     (loss, outcome.message) = (standing_loss, Loss::Replaced.outcome().message)
                 }
+                (_, Some(_)) if has_failed => {}
                 (_, Some((status, how))) => {
                     (outcome.status, outcome.message) =
                         (status, format!("the run {how} while its state was out of reach"));
@@ -429,14 +436,16 @@ impl Live {
             root.store.finish(outcome.status == Status::Succeeded)
         };
         if let (Status::Succeeded, Err(fault)) = (outcome.status, finished.and(logged)) {
-            let Outcome { status, message, .. } = fault.into();
+            let Outcome { status, message, kind, .. } = fault.into();
             // All that bears on the outputs was settled before `finally` was told of the success.
-            if has_finally { crate::warn(message) } else { outcome = Outcome { status, message, ..outcome } }
+            if has_finally { crate::warn(message) } else { outcome = Outcome { status, message, kind, ..outcome } }
         }
         if was_success && !has_finally {
             interruption.judge(&outcome);
         }
-        let cause = interruption.found().filter(|_| loss.is_none()).map(|(cause, _)| cause);
+        let interrupted = interruption.found().filter(|_| loss.is_none());
+        let owes_finally = interrupted.is_some() || has_failed && loss == Some(Loss::OutOfTouch);
+        let cause = interrupted.and_then(|(cause, _)| cause);
         outcome.message = crate::masking::masked_ending(outcome.message, &told, &secrets);
         // The service sends what is left after a failure.
         _ = reporting::send();
@@ -456,16 +465,17 @@ impl Live {
             scratch.end_earlier_engines();
         }
         scratch.remove();
-        // A root that is only out of touch leaves the run interrupted, so that a service resumes it.
-        if loss != Some(Loss::OutOfTouch)
+        // A root that is only out of touch leaves a run that hasn't failed interrupted, so that a service resumes it.
+        if (loss != Some(Loss::OutOfTouch) || has_failed)
             && let Err(error) = (offshoot_run::Ending {
                 added_engine_seconds,
                 refusal: (loss == Some(Loss::Replaced)).then_some(offshoot_run::Refusal::Replaced),
-                ..offshoot_run::Ending::now(outcome.clone(), cause, cause.is_some())
+                ..offshoot_run::Ending::now(outcome.clone(), cause, owes_finally)
             })
             .save(&root.state, is_served)
         {
             crate::warn(format!("cannot record how the run ended: {error}"));
+            returns &= !has_failed;
         }
         root.events.close((!returns).then(|| outcome.clone()), added_engine_seconds, kinds);
         while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
@@ -475,8 +485,12 @@ impl Live {
             _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
         }
         // Last, since another replica may call the run over as soon as it sees this.
-        if let Some(Err(error)) = term.filter(|_| loss.is_none() && cause.is_none()).map(|term| term.end(&outcome)) {
+        if let Some(Err(error)) = term.filter(|_| loss.is_none() && !owes_finally).map(|term| term.end(&outcome)) {
             crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
+        }
+        if has_failed && has_finally && !is_served && loss == Some(Loss::OutOfTouch) {
+            outcome.message += &format!("\n`finally` did not finish: {}", Loss::OutOfTouch.outcome().message);
+            outcome.is_finally_unfinished = true;
         }
         if returns { Finish::Return { incarnation: root.store.incarnation() } } else { Finish::Ended(outcome) }
     }
@@ -504,9 +518,9 @@ impl Writers {
         };
         let journal = spawn("journal", driver, |driver| async move {
             let answering = driver.clone();
-            let conclude = |id, health| {
+            let conclude = |id, ending, health| {
                 unread.stop_waiting_for_reader();
-                conclude(&driver, &store, (&ownership, &interruption), id, health);
+                conclude(&driver, &store, (&ownership, &interruption), id, ending, health);
             };
             let answer = move |inputs| answering.hand_in(inputs);
             journal::write(&store, order_queue, answer, conclude, report, || standing.check()).await;
@@ -542,13 +556,14 @@ fn start_reporting(root: &mut Root, folder: &Path, state: &str, listen: std::net
     intermittent::spawn("reporting", work).map(drop)
 }
 
-/// Lets `finally` start. A success, which comes with the journal's `health`, may first wait for a reader of `stdout`.
+/// Lets `finally` start, once the ending is journalled. A success may first wait for a reader of `stdout`.
 fn conclude(
     driver: &Driver,
     store: &Arc<Store>,
     (ownership, interruption): (&Watch, &Interruption),
     id: u64,
-    health: Option<Result<(), Fault>>,
+    ending: Box<MainEnding>,
+    health: Result<(), Fault>,
 ) {
     let (store, ownership, interruption) = (store.clone(), ownership.clone(), interruption.clone());
     let work = move |driver: Driver| {
@@ -556,7 +571,13 @@ fn conclude(
         if main.is_some_and(|main| interruption.judge(&main)) {
             return driver.abandon(None);
         }
-        let result = health.map_or(Ok(()), |health| health.and_then(|()| store.confirm_success()));
+        let note = || interruption::note_ending(&store, Some(&ending));
+        let result = match ending.outcome.status {
+            Status::Succeeded => health.and_then(|()| store.confirm_success()).and_then(|()| note()),
+            _ if note().is_err_and(|fault| interruption.defer(&ending.outcome, fault)) => return driver.abandon(None),
+            // A journal that is broken for good must not keep `finally` from running.
+            _ => Ok(()),
+        };
         store.begin_clean_up();
         if ownership.confirm() {
             driver.hand_in([Input::Journalled { id, result }]);

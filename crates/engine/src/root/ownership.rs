@@ -1,10 +1,10 @@
 //! Stops a root whose run may be another's by now. Only a run with its state in object storage can be taken over.
 
 use crate::driver::Driver;
-use offshoot_core::{Input, Leases, Outcome, Status};
+use offshoot_core::{FailureKind, Input, Leases, Outcome, Status};
 use offshoot_run::pulses::{self, PULSE_LIFE, Pulse, Pulses, Silence};
 use offshoot_run::take_overs::Bulletin;
-use offshoot_s3::limits::{has_met_outage, take_outage};
+use offshoot_s3::limits::take_outage;
 use offshoot_storage::{Ownership, Store};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -162,15 +162,16 @@ impl Watch {
 
     /// `own` is how the core ended, if it did so by itself. A root that was replaced may fail in any way before it
     /// finds that out, as when its successor has published a file that it had staged.
-    pub fn loss(&self, own: Option<Status>, may_return: bool) -> Option<Loss> {
-        match own {
+    pub fn loss(&self, own: Option<&Outcome>, may_return: bool) -> Option<Loss> {
+        let is_outage = own.is_some_and(|outcome| outcome.kind == FailureKind::Outage);
+        match own.map(|outcome| outcome.status) {
             None => self.loss.get().copied(),
             Some(Status::Succeeded | Status::Cancelled) => None,
             Some(_) => match self.store.ownership(LAST_PATIENCE) {
                 Ownership::Replaced => Some(Loss::Replaced),
                 Ownership::Doubled => Some(Loss::Doubled),
                 // With a long lease, a request gives up first.
-                Ownership::Unknown if may_return && has_met_outage() => Some(Loss::OutOfTouch),
+                Ownership::Unknown if may_return && is_outage => Some(Loss::OutOfTouch),
                 Ownership::Ours | Ownership::Unknown => None,
             },
         }

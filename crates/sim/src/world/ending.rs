@@ -75,6 +75,7 @@ impl World<'_> {
         forecast.recall(scenario.history.past());
         let run = Run {
             ended: None,
+            last_ending: self.journal.ending.clone(),
             succession: self.succession(),
             program: scenario.program.clone(),
             arguments: scenario.arguments.clone(),

@@ -19,6 +19,7 @@ struct Commit {
 #[derive(Debug, Default)]
 pub struct Journal {
     pub records: Vec<Vec<u8>>,
+    pub ending: Option<offshoot_core::MainEnding>,
     /// How many records survive a loss of power.
     synced: usize,
     orders: VecDeque<JournalOrder>,
@@ -78,7 +79,11 @@ impl World<'_> {
                 JournalOrder::Compact { records } => {
                     (journal.records, journal.synced) = (records.iter().map(|it| it.read()).collect(), records.len());
                 }
-                JournalOrder::Conclude { id, .. } => commit.ids.push(id),
+                JournalOrder::NoteEnding(ending) => journal.ending = ending.map(|it| *it),
+                JournalOrder::Conclude { id, ending } => {
+                    journal.ending = Some(*ending);
+                    commit.ids.push(id);
+                }
                 JournalOrder::Commit { id, record, acks } => {
                     commit.ids.push(id);
                     commit.record.get_or_insert_default().extend(record);

@@ -122,6 +122,8 @@ pub enum Entry<'a> {
         path: &'a [u8],
         links: Vec<usize>,
     },
+    /// How the engine says that `main` has ended. It replaces any earlier one, and no commit can take it back.
+    Ending(Option<Vec<u8>>),
 }
 
 impl Entry<'_> {
@@ -179,6 +181,7 @@ pub struct Summary {
     pub printed_file: Option<PrintedFile>,
     pub seal: Option<Seal>,
     pub secrets: Option<Vec<u8>>,
+    pub ending: Option<Vec<u8>>,
     pub sinks: BTreeMap<u64, OpenSink>,
 }
 
@@ -235,6 +238,7 @@ impl Summary {
             Entry::PrintingTo(file) => self.printed_file = Some(*file),
             Entry::Sealed(seal) => self.seal = Some(*seal),
             Entry::Secrets(note) => self.secrets = Some(note.clone()),
+            Entry::Ending(note) => self.ending.clone_from(note),
             Entry::Printed(offset) => self.printed = *offset,
             Entry::Piped(offset, piping) => (self.printed, self.piping) = (self.printed.max(*offset), Some(*piping)),
             Entry::Revoked => {
@@ -282,6 +286,7 @@ impl Summary {
             .chain(self.piping.map(|piping| Entry::Piped(0, piping)))
             .chain(self.seal.map(Entry::Sealed))
             .chain(self.secrets.map(Entry::Secrets))
+            .chain(self.ending.map(Some).map(Entry::Ending))
             .chain(sinks)
             .chain(self.has_succeeded.then_some(Entry::Succeeded))
     }
