@@ -1,6 +1,6 @@
 //! Why a command didn't succeed, and the exit code that says so.
 
-use offshoot_core::{Outcome, Status};
+use offshoot_core::{FailureKind, Outcome, Status};
 use std::fmt::Display;
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -15,12 +15,17 @@ pub struct Error {
     /// The same for a terminal, if it differs.
     pub coloured: Option<String>,
     pub refusal: Option<offshoot_run::Refusal>,
+    pub kind: FailureKind,
 }
 
 impl Error {
+    pub fn new(status: Status, text: String) -> Self {
+        Self { status, text, coloured: None, refusal: None, kind: FailureKind::Other }
+    }
+
     /// The program or the command line is wrong, and nothing ran.
     pub fn invalid(message: impl Display) -> Self {
-        Self { status: Status::Invalid, text: format!("error: {message}"), coloured: None, refusal: None }
+        Self::new(Status::Invalid, format!("error: {message}"))
     }
 
     pub fn failed(message: impl Display) -> Self {
@@ -28,12 +33,13 @@ impl Error {
     }
 
     pub fn failed_to(action: &str) -> impl Fn(std::io::Error) -> Self {
-        move |error| Self::failed(format!("cannot {action}: {error}"))
+        move |error| Self { status: Status::Failed, ..offshoot_run::Error::cannot(action)(error).into() }
     }
 
     /// What the `run_finished` event says of a run that never began.
     pub fn outcome(&self) -> Outcome {
-        Outcome::new(self.status, self.text.strip_prefix("error: ").unwrap_or(&self.text).trim_end())
+        let message = self.text.strip_prefix("error: ").unwrap_or(&self.text).trim_end();
+        Outcome { kind: self.kind, ..Outcome::new(self.status, message) }
     }
 
     pub fn report(self) -> ExitCode {
@@ -45,14 +51,14 @@ impl Error {
 
 impl From<offshoot_engine::Refused> for Error {
     fn from(offshoot_engine::Refused { outcome, refusal }: offshoot_engine::Refused) -> Self {
-        Self { status: outcome.status, refusal, ..Self::invalid(outcome.message) }
+        Self { status: outcome.status, refusal, kind: outcome.kind, ..Self::invalid(outcome.message) }
     }
 }
 
 impl From<clap::Error> for Error {
     fn from(error: clap::Error) -> Self {
         let text = error.render();
-        Self { status: Status::Invalid, text: text.to_string(), coloured: Some(text.ansi().to_string()), refusal: None }
+        Self { coloured: Some(text.ansi().to_string()), ..Self::new(Status::Invalid, text.to_string()) }
     }
 }
 
@@ -61,19 +67,14 @@ impl From<offshoot_run::Error> for Error {
         match error {
             offshoot_run::Error::Program(diagnostics) => diagnostics.into(),
             offshoot_run::Error::Options(error) => error.into(),
-            offshoot_run::Error::Other(message) => Self::invalid(message),
+            offshoot_run::Error::Other(message, kind) => Self { kind, ..Self::invalid(message) },
         }
     }
 }
 
 impl From<offshoot_lang::Diagnostics> for Error {
     fn from(diagnostics: offshoot_lang::Diagnostics) -> Self {
-        Self {
-            status: Status::Invalid,
-            text: diagnostics.render(false),
-            coloured: Some(diagnostics.render(true)),
-            refusal: None,
-        }
+        Self { coloured: Some(diagnostics.render(true)), ..Self::new(Status::Invalid, diagnostics.render(false)) }
     }
 }
 
@@ -87,8 +88,4 @@ fn exit_code(status: Status) -> u8 {
         Status::OverLimit => 5,
         Status::Cancelled => 130,
     }
-}
-
-pub fn needs_new_run(message: &str) -> bool {
-    message.contains("Start a new run")
 }

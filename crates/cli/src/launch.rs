@@ -4,7 +4,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
 use crate::returning::WayBack;
-use offshoot_core::{Outcome, Secrets, Status};
+use offshoot_core::{FailureKind, Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
@@ -12,7 +12,7 @@ use offshoot_run::cache::PastFile;
 use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
-use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
+use offshoot_run::{Briefing, Cause, Ending, Options, Reason, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -55,7 +55,7 @@ impl Served {
 
     /// A cancel ends the wait for the object store, which then fails the start. A service goes by that failure's cause.
     pub fn allow_for_cancel(&self, error: Error) -> Error {
-        match !self.is_served() && offshoot_engine::was_cancelled_awaiting_store() {
+        match !self.is_served() && error.kind == FailureKind::Outage && offshoot_engine::was_cancelled_before_core() {
             true => {
                 let message =
                     format!("the run was cancelled while it waited for its store: {}", error.outcome().message);
@@ -114,7 +114,7 @@ impl Prepared {
     /// A run that is superseded is still owed its `finally`.
     fn check_not_superseded(&self) -> Result {
         let Some(place) = self.place().filter(|_| self.ended.is_none()) else { return Ok(()) };
-        let later = place.superseder().map_err(|error| Error::invalid(place.unreadable(error)))?;
+        let later = place.superseder().map_err(|error| Error { kind: error.kind_of_failure(), ..Error::invalid(place.unreadable(&error)) })?;
         let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
         let status = if self.briefing.is_some() { Status::Cancelled } else { Status::Invalid };
         Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })
@@ -157,10 +157,10 @@ impl Prepared {
         }
         // The root decides, but by then it has replaced any that is live. A service's has its key.
         if resumed && briefing.is_none() && self.ended.is_none() && !secrets.is_empty() {
-            let note = offshoot_storage::secrets_note(state).map_err(Error::invalid)?;
+            let note = offshoot_storage::secrets_note(state).map_err(offshoot_run::Error::of)?;
             SecretHistory::of_user(&record.id).recall(note.as_deref(), &secrets)?;
         }
-        let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
+        let cannot = |action: String| move |error: std::io::Error| offshoot_run::Error::cannot(&action)(error);
         TcpListener::bind((options.listen, 0)).map_err(cannot(format!("listen on {}", options.listen)))?;
         if let Some(scratch) = &options.local.scratch {
             let usable = offshoot_os::create_private_dir(scratch).and_then(|()| tempfile::tempfile_in(scratch));
@@ -354,7 +354,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
             return Err(Error::failed(message));
         }
         Status::Cancelled if outcome.parked.is_some() => {
-            return Err(Error { status, text: format!("offshoot: {message}"), coloured: None, refusal: None });
+            return Err(Error::new(status, format!("offshoot: {message}")));
         }
         Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
@@ -368,7 +368,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     if !served.is_served() {
         text += &format!(" {}", crate::next_step::after(&outcome, state));
     }
-    Err(Error { status, text, coloured: None, refusal: None })
+    Err(Error::new(status, text))
 }
 
 /// From the last attempt at the command of exactly this name.

@@ -1,7 +1,7 @@
 //! The command that fits a run which hasn't succeeded.
 
 use crate::shell_word;
-use offshoot_core::{Outcome, Status};
+use offshoot_core::{FailureKind, Outcome, Status};
 use offshoot_run::Record;
 use std::path::Path;
 
@@ -17,10 +17,10 @@ pub enum Way {
 
 impl Way {
     pub fn after(outcome: &Outcome, is_superseded: bool) -> Self {
-        let recurs = outcome.recurs || outcome.status == Status::Diverged;
+        let recurs = outcome.recurs || outcome.status == Status::Diverged || outcome.kind == FailureKind::Outdated;
         match is_superseded {
             true => Self::NewSubmission,
-            false if recurs || crate::error::needs_new_run(&outcome.message) => Self::NewRun,
+            false if recurs => Self::NewRun,
             false => Self::Resume,
         }
     }
@@ -54,14 +54,12 @@ pub fn after(outcome: &Outcome, state: &Path) -> String {
     }
 }
 
-fn resume(Outcome { message, may_be_undone, .. }: &Outcome, state: &Path) -> String {
+fn resume(Outcome { again, may_be_undone, .. }: &Outcome, state: &Path) -> String {
     let fresh_run = may_be_undone.then(|| new_run(state, false)).flatten();
     let lead = fresh_run.map_or("To carry on".into(), |command| {
         format!("If `finally` has undone a step that the rest needs, start again: {command}\nIf not, carry on")
     });
-    let again = message.split_once("`--again '").and_then(|(_, rest)| rest.split_once("'`"));
-    let names = again.into_iter().flat_map(|(names, _)| names.split("' --again '"));
-    let options = String::from_iter(names.map(|name| format!(" --again {}", shell_word(name.as_ref()))));
+    let options = String::from_iter(again.iter().map(|name| format!(" --again {}", shell_word(name.as_ref()))));
     format!("{lead}: offshoot resume {}{options}", shell_word(state))
 }
 

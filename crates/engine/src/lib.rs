@@ -30,7 +30,7 @@ pub use root::control::{Endpoint, ask_root, is_live};
 pub use root::events::EventFile;
 pub use root::logs::{LogEntry, LogReader, Remains};
 pub use root::reporting;
-pub use root::{Finish, Launch, Orchestrator, Refused, Root, Successor, was_cancelled_awaiting_store};
+pub use root::{Finish, Launch, Orchestrator, Refused, Root, Successor, was_cancelled_before_core};
 pub use version::{note_own_treatments, own_version};
 
 /// Tells the user. It may be called under the core's lock.

@@ -24,14 +24,14 @@ pub fn with_earlier_secrets(
     history: Option<SecretHistory>,
     store: &Store,
     only_ends: bool,
-) -> Result<Secrets, String> {
+) -> Result<Secrets, offshoot_run::Error> {
     let Some(history) = history else { return Ok(secrets) };
     let Recalled { earlier, note } = match history.recall(store.secrets_note(), &secrets) {
         Err(_) if only_ends => Recalled { earlier: vec![UNKNOWN_SECRET.into()], note: None },
-        recalled => recalled.map_err(|error| error.to_string())?,
+        recalled => recalled?,
     };
     if let Some(note) = note {
-        store.note_secrets(note).map_err(|fault| Outcome::from(fault).message)?;
+        store.note_secrets(note).map_err(offshoot_run::Error::of_fault)?;
     }
     secrets.extend((0..).zip(earlier).map(|(number, value)| (format!("earlier:{number}").into(), value.into())));
     Ok(secrets)

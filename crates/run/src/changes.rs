@@ -12,7 +12,6 @@ use offshoot_graph::CommandOption::{
 use offshoot_graph::Release::{self, V0_1, V0_2, V0_3, V0_4, V0_5};
 use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, OnFailure, Op, Program, Shape, Type, Value};
 use offshoot_treatment::Hidden;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 struct Change {
     /// The first release with the new meaning.
@@ -192,21 +191,14 @@ impl Record {
     }
 }
 
-static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
-
-/// Whether this root has refused its run.
-pub(crate) fn has_refused() -> bool {
-    HAS_REFUSED.load(Ordering::SeqCst)
-}
-
 /// `problem` completes "its program".
 pub(crate) fn refusal(release: Release, problem: &str) -> Error {
-    HAS_REFUSED.store(true, Ordering::SeqCst);
-    Error::invalid(format!(
+    let message = format!(
         "this run is from offshoot {release}, and its program {problem}\nNothing was changed. Finish it with offshoot {}, \
          or start a new run",
         release.last_compatible()
-    ))
+    );
+    Error::Other(message, offshoot_core::FailureKind::EarlierRelease)
 }
 
 /// A stored run, with its program as it compiles today.

@@ -61,7 +61,7 @@ impl Place {
         format!("run {later} of the group `{}` has superseded it, and this one could undo that", self.group)
     }
 
-    pub fn unreadable(&self, error: io::Error) -> String {
+    pub fn unreadable(&self, error: &io::Error) -> String {
         format!("cannot tell from `{}` whether a later run of the group `{}` has run: {error}", self.note.0, self.group)
     }
 }

@@ -26,7 +26,7 @@ pub mod take_overs;
 pub mod term;
 
 pub use briefing::{Briefing, KeptTurn};
-pub use error::Error;
+pub use error::{Error, Reason};
 pub use local_commands::local_command;
 pub use offshoot_custody::{Cause, Refusal};
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};

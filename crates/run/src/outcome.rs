@@ -1,7 +1,7 @@
 //! How a run last ended.
 
 use crate::folder::{self, OUTCOME};
-use offshoot_core::{Outcome, Status};
+use offshoot_core::{FailureKind, Outcome, Status};
 use offshoot_custody::{Cause, Refusal};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -36,17 +36,16 @@ fn refusal_in_earlier_words(message: &str) -> Option<Refusal> {
     words.into_iter().find(|(words, _)| message.starts_with(words)).map(|(_, refusal)| refusal)
 }
 
-/// What this process has met that explains a failure. `state` is as it was given, and must be a service's.
+/// What a service can wait out, if that has ended the run. `state` is as it was given, and must be a service's.
 pub fn cause_of(outcome: &Outcome, state: &Path) -> Option<Cause> {
     let local = folder::local(state);
-    let is_full = || offshoot_os::has_lacked_room() || offshoot_os::lacks_room(&local);
-    match outcome.status {
-        _ if outcome.exit_code.is_some() || outcome.recurs => None,
-        Status::Invalid | Status::OverLimit if is_full() => Some(Cause::FullDisk),
-        Status::Invalid | Status::Failed if local != state && offshoot_s3::limits::has_met_outage() => {
-            Some(Cause::Outage)
-        }
-        _ => None,
+    // The failure may have freed the room that it lacked.
+    let is_own_disk = || offshoot_os::has_lacked_room() || offshoot_os::lacks_room(&local);
+    match outcome.kind {
+        FailureKind::Outage => (local != state).then_some(Cause::Outage),
+        FailureKind::NoRoom => is_own_disk().then_some(Cause::FullDisk),
+        // Nothing has run, so another try costs nothing.
+        _ => (outcome.status == Status::Invalid && offshoot_os::lacks_room(&local)).then_some(Cause::FullDisk),
     }
 }
 
@@ -73,12 +72,12 @@ impl Ending {
     pub fn now(outcome: Outcome, cause: Option<Cause>, owes_finally: bool) -> Self {
         Self {
             time: seconds(SystemTime::now()),
+            is_left_to_its_release: outcome.kind == FailureKind::EarlierRelease,
             outcome,
             cause,
             owes_finally,
             refusal: None,
             added_engine_seconds: 0.0,
-            is_left_to_its_release: crate::changes::has_refused(),
         }
     }
 

@@ -79,7 +79,7 @@ impl Record {
 
     /// `None` if nothing of a run was ever saved there. It changes nothing, so the run may be live.
     pub fn read(state: &Path) -> Result<Option<Self>> {
-        offshoot_storage::recorded_run(state).map_err(Error::invalid)?.as_deref().map(decode).transpose()
+        offshoot_storage::recorded_run(state).map_err(Error::of)?.as_deref().map(decode).transpose()
     }
 
     /// The same where there must be one.
@@ -110,7 +110,7 @@ impl Record {
         };
         match read() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.options.clone()),
-            read => decode(&read.map_err(|error| Error::invalid(format!("cannot read the run's options: {error}")))?),
+            read => decode(&read.map_err(Error::cannot("read the run's options"))?),
         }
     }
 

@@ -36,7 +36,7 @@ pub fn is_last_root_here(state: &Path) -> Result<bool> {
     if local == state {
         return Ok(true);
     }
-    let Some((record, incarnation)) = offshoot_storage::last_root(state).map_err(Error::invalid)? else {
+    let Some((record, incarnation)) = offshoot_storage::last_root(state).map_err(Error::of)? else {
         return Ok(false);
     };
     let record = Record::decode(&record)?;

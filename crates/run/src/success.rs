@@ -23,12 +23,12 @@ pub fn note(state: &Path, run_id: &str, incarnation: Option<u32>, outcome: &Outc
 }
 
 pub fn noted(state: &Path, run_id: &str) -> Result<Option<Outcome>> {
-    let content = url(state, run_id).map_or(Ok(None), |url| notes::read(&url)).map_err(Error::invalid)?;
+    let content = url(state, run_id).map_or(Ok(None), |url| notes::read(&url)).map_err(Error::of)?;
     let Some(Note { outcome, incarnation }) = content.and_then(|content| serde_json::from_slice(&content).ok()) else {
         return Ok(None);
     };
     // Its root may have been replaced as it wrote this, by one that has told `finally` something else.
-    let last = incarnation.map(|_| offshoot_storage::last_root(state)).transpose().map_err(Error::invalid)?.flatten();
+    let last = incarnation.map(|_| offshoot_storage::last_root(state)).transpose().map_err(Error::of)?.flatten();
     Ok((last.map(|(_, last)| last) <= incarnation).then_some(outcome))
 }
 

@@ -3,6 +3,7 @@
 //! The library takes any XML after a status of 200 for a listing, takes some passing refusals as final, and quotes a
 //! refusal whole, which shows the session token.
 
+use crate::error::{Error, ErrorKind};
 use crate::signer::is_signed;
 use bytes::Bytes;
 use http::header::{CONTENT_RANGE, RANGE};
@@ -30,7 +31,7 @@ const PASSING_CODES: [&str; 16] = [
     "TooManyRequestsException",
 ];
 /// Stands for the body of a lasting refusal that has none, as after a `HEAD`.
-pub const NO_REASON: &str = "it gives no reason";
+const NO_REASON: &str = "it gives no reason";
 /// All that counts of the answer that begins an upload.
 pub const UPLOAD_ID: &str = "UploadId";
 pub const COPY_SOURCE: &str = "x-amz-copy-source";
@@ -43,16 +44,44 @@ pub enum Trouble {
     Declined(String),
     Silence,
     Lasting(String),
+    /// It has no keys. Their source has been waited for already.
+    Unsigned(Error),
 }
+
+/// The store's word for a refusal, among the extensions of its answer.
+#[derive(Clone)]
+struct Code(String);
 
 impl Trouble {
     pub fn setback(&self) -> Setback {
         match self {
             Self::Passing(_) | Self::Declined(_) => Setback::Outage(None),
             Self::Silence => Setback::Silence,
-            Self::Lasting(_) => Setback::Lasting,
+            Self::Lasting(_) | Self::Unsigned(_) => Setback::Lasting,
         }
     }
+
+    /// For the last try.
+    pub fn into_error(self) -> Error {
+        match self {
+            Self::Passing(why) | Self::Declined(why) => Error { is_outage: true, ..Error::other(why) },
+            Self::Silence => Error { is_outage: true, ..Error::other("the server doesn't answer") },
+            Self::Lasting(why) => Error::other(why),
+            Self::Unsigned(error) => error,
+        }
+    }
+}
+
+/// For an answer that [`judge`] has given, and that is no success.
+pub fn refusal(answer: &Response<Bytes>) -> Error {
+    let kind = match answer.status() {
+        StatusCode::NOT_FOUND => ErrorKind::Missing,
+        StatusCode::PRECONDITION_FAILED => ErrorKind::Changed,
+        StatusCode::FORBIDDEN | StatusCode::UNAUTHORIZED => ErrorKind::Denied,
+        _ => ErrorKind::Other,
+    };
+    let message = format!("the server answers {}: {}", answer.status(), String::from_utf8_lossy(answer.body()));
+    Error { kind, message, code: answer.extensions().get().map(|Code(code)| code.clone()), is_outage: false }
 }
 
 /// Gives a success, or a lasting refusal whose body is its reason.
@@ -101,6 +130,7 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         // The library goes by the status alone.
         head.status = StatusCode::BAD_REQUEST;
     }
+    code.into_iter().for_each(|code| _ = head.extensions.insert(Code(code.into())));
     Ok(Response::from_parts(head, reason.into()))
 }
 

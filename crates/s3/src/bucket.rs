@@ -128,15 +128,7 @@ impl Bucket {
         S: Stream<Item = io::Result<Bytes>> + Send + 'static,
     {
         let answer = self.answer_with(request, len, body, note_doubt).await?;
-        let kind = match answer.status() {
-            status if status.is_success() => return Ok(answer),
-            StatusCode::NOT_FOUND => ErrorKind::Missing,
-            StatusCode::PRECONDITION_FAILED => ErrorKind::Changed,
-            StatusCode::FORBIDDEN | StatusCode::UNAUTHORIZED => ErrorKind::Denied,
-            _ => ErrorKind::Other,
-        };
-        let reason = String::from_utf8_lossy(answer.body());
-        Err(Error { kind, message: format!("the server answers {}: {reason}", answer.status()) })
+        if answer.status().is_success() { Ok(answer) } else { Err(crate::answers::refusal(&answer)) }
     }
 
     /// A lasting refusal is an answer too.
@@ -161,7 +153,7 @@ impl Bucket {
         let builder = request.headers.into_iter().fold(builder, |builder, (name, value)| builder.header(name, value));
         let (request, ()) = builder.body(()).map_err(|error| Error::other(error.to_string()))?.into_parts();
         let signed = self.signer.sign(&request, len > 0).await?;
-        let answer = exchange(signed, &self.signer, len, body, note_doubt).await.map_err(Error::other)?;
+        let answer = exchange(signed, &self.signer, len, body, note_doubt).await?;
         let name = answer.headers().get(SERVER).map_or(&[][..], |name| name.as_bytes());
         self.server.get_or_init(|| Server::named(name, &self.settings.endpoint));
         Ok(answer)
@@ -170,6 +162,9 @@ impl Bucket {
 
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
+        if let Some(own) = Self::behind(&error) {
+            return own.clone();
+        }
         use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
         let kind = match error {
             NotFound { .. } => ErrorKind::Missing,
@@ -177,6 +172,6 @@ impl From<object_store::Error> for Error {
             PermissionDenied { .. } | Unauthenticated { .. } => ErrorKind::Denied,
             _ => ErrorKind::Other,
         };
-        Self { kind, message: explain(&error) }
+        Self { kind, ..Self::other(explain(&error)) }
     }
 }

@@ -28,7 +28,7 @@ impl Object {
         match answer {
             Ok(_) => Ok(true),
             Err(error) if error.kind == ErrorKind::Changed => Ok(false),
-            Err(error) if error.kind == ErrorKind::Missing && !error.message.contains("NoSuchBucket") => Ok(false),
+            Err(error) if error.kind == ErrorKind::Missing && !error.has_code("NoSuchBucket") => Ok(false),
             Err(error) => Err(self.cant(verb, error)),
         }
     }

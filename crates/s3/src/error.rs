@@ -9,6 +9,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
+    /// The store's own word for its refusal.
+    pub code: Option<String>,
+    /// The request was given up, and might succeed later.
+    pub is_outage: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,13 +30,23 @@ pub enum ErrorKind {
 
 impl Error {
     pub fn other(message: impl Into<String>) -> Self {
-        Self { kind: ErrorKind::Other, message: message.into() }
+        Self { kind: ErrorKind::Other, message: message.into(), code: None, is_outage: false }
+    }
+
+    pub(crate) fn has_code(&self, code: &str) -> bool {
+        self.code.as_deref() == Some(code)
+    }
+
+    /// The one that `error` is, or has come from.
+    pub fn behind<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a Self> {
+        let inner = error.downcast_ref::<std::io::Error>().and_then(|it| it.get_ref()).map(|it| it as _);
+        error.downcast_ref().or_else(|| Self::behind(inner.or(error.source())?))
     }
 }
 
 impl From<Error> for Fault {
     fn from(error: Error) -> Self {
-        Self::Failed(error.message)
+        (if error.is_outage { Self::Outage } else { Self::Failed })(error.message)
     }
 }
 

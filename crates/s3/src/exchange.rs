@@ -6,17 +6,16 @@
 //! Every body goes with its MD5, the one checksum that all stores verify. An answer that is a whole object is compared
 //! with the store's checksum.
 
-use crate::answers::{Trouble, UPLOAD_ID, expected_document, judge};
+use crate::answers::{Trouble, UPLOAD_ID, expected_document, judge, refusal};
 use crate::checksum::{CHECKSUM_MODE, Checksum, etag_mismatch};
-use crate::error::explain;
-use crate::limits;
+use crate::error::{Error, explain};
 use crate::settings::Settings;
 use crate::signer::{Signer, is_signed};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::header::{CONTENT_LENGTH, CONTENT_RANGE};
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, IF_MATCH};
 use http::request::Parts;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::BodyExt;
@@ -59,12 +58,12 @@ pub async fn exchange<S>(
     len: u64,
     body: impl Fn() -> S,
     note_doubt: impl Fn(),
-) -> Result<Response<Bytes>, String>
+) -> Result<Response<Bytes>, Error>
 where
     S: Stream<Item = io::Result<Bytes>> + Send + 'static,
 {
     if is_signed(&request) && len > 0 {
-        request.headers.insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| error.to_string())?);
+        request.headers.insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| Error::other(error.to_string()))?);
     }
     let request = &request;
     let note_doubt = &note_doubt;
@@ -76,7 +75,7 @@ where
                 REPEATED_BEGINS.fetch_add(1, Relaxed);
             }
             let signed = if is_signed(request) { signer.sign(request, len > 0).await } else { Ok(request.clone()) };
-            let signed = signed.map_err(|error| Trouble::Lasting(explain(&error)))?;
+            let signed = signed.map_err(|error| Trouble::Unsigned(error.into()))?;
             let outcome = try_once(&signed, len, body, silence).await;
             if let Err(Trouble::Passing(_) | Trouble::Silence) = outcome {
                 note_doubt();
@@ -84,10 +83,7 @@ where
             outcome
         }
     };
-    patience::retry(once, Trouble::setback).await.inspect_err(limits::note_giving_up).map_err(|trouble| match trouble {
-        Trouble::Passing(why) | Trouble::Declined(why) | Trouble::Lasting(why) => why,
-        Trouble::Silence => "the server doesn't answer".into(),
-    })
+    patience::retry(once, Trouble::setback).await.map_err(Trouble::into_error)
 }
 
 async fn content_md5(
@@ -213,8 +209,17 @@ impl HttpService for Connector {
         }
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);
         let in_pieces = || whole().map_ok(pieces).try_flatten();
+        let (is_for_store, is_replacement) =
+            (is_signed(&request), request.method == Method::PUT && request.headers.contains_key(IF_MATCH));
+        // The library would keep only the words of a refusal. It is left those that answer a condition.
+        let keep_code = |answer: Response<Bytes>| match answer.status() {
+            StatusCode::CONFLICT | StatusCode::PRECONDITION_FAILED => Ok(answer),
+            StatusCode::NOT_FOUND if is_replacement => Ok(answer),
+            status if is_for_store && status.is_client_error() => Err(refusal(&answer)),
+            _ => Ok(answer),
+        };
         let answer = exchange(request, &self.0, body.content_length() as u64, in_pieces, || {}).await;
-        let answer = answer.map_err(|why| HttpError::new_boxed(HttpErrorKind::Unknown, why.into()))?;
+        let answer = answer.and_then(keep_code).map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         Ok(answer.map(Into::into))
     }
 }

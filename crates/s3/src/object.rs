@@ -1,6 +1,5 @@
 //! One object, or a prefix that stands for a folder.
 
-use crate::answers::NO_REASON;
 use crate::bucket::{Bucket, Request, Server};
 use crate::checksum::{CHECKSUM_MODE, Checksum};
 use crate::error::{Error, ErrorKind, Result, unless};
@@ -101,16 +100,16 @@ impl Object {
 
     /// Says what was being done to which object.
     pub(crate) fn cant(&self, verb: &str, error: impl Into<Error>) -> Error {
-        let Error { kind, message } = error.into();
-        let (kind, cause) = match kind {
-            ErrorKind::Missing if message.contains("NoSuchUpload") => {
+        let error: Error = error.into();
+        let (kind, cause) = match error.kind {
+            ErrorKind::Missing if error.has_code("NoSuchUpload") => {
                 (ErrorKind::UploadLost, "its staged upload has expired or been aborted")
             }
-            ErrorKind::Missing if message.contains("NoSuchBucket") => (ErrorKind::Other, "there is no such bucket"),
-            ErrorKind::Missing => (kind, "there is no such object or bucket"),
-            _ => (kind, &*message),
+            ErrorKind::Missing if error.has_code("NoSuchBucket") => (ErrorKind::Other, "there is no such bucket"),
+            ErrorKind::Missing => (error.kind, "there is no such object or bucket"),
+            kind => (kind, &*error.message),
         };
-        Error { kind, message: format!("can't {verb} `{self}`: {cause}") }
+        Error { kind, message: format!("can't {verb} `{self}`: {cause}"), ..error }
     }
 
     async fn get(&self, options: GetOptions) -> Result<GetResult> {
@@ -125,7 +124,7 @@ impl Object {
             answer = self.get(GetOptions { range: Some((0..1).into()), ..Default::default() }).await;
         }
         // It is empty.
-        if answer.as_ref().is_err_and(|error| error.message.contains("InvalidRange")) {
+        if answer.as_ref().is_err_and(|error| error.has_code("InvalidRange")) {
             answer = self.get(GetOptions::default()).await;
         }
         Ok(unless(ErrorKind::Missing, answer)?.as_ref().map(Head::of))
@@ -135,7 +134,7 @@ impl Object {
     /// If that one is granted, its answer serves.
     pub async fn head_or_reason(&self) -> Result<Option<Head>> {
         match self.head().await {
-            Err(error) if error.message.contains(NO_REASON) => Ok(Some(self.read_range(0..1, None).await?.0)),
+            Err(error) if error.code.is_none() && !error.is_outage => Ok(Some(self.read_range(0..1, None).await?.0)),
             head => head,
         }
     }

@@ -243,7 +243,7 @@ impl Upload {
     /// SSE-KMS another ETag.
     pub async fn complete(&self, etags: &[String]) -> Result<Option<String>> {
         let completed = self.complete_with(etags).await;
-        if completed.as_ref().is_err_and(|error| error.message.contains("InvalidPart"))
+        if completed.as_ref().is_err_and(|error| error.has_code("InvalidPart"))
             && let Ok(listed) = self.list_parts(etags.len()).await.map(|listed| Vec::from_iter(listed.into_values()))
             && listed.len() == etags.len()
             && listed != etags
@@ -255,7 +255,7 @@ impl Upload {
 
     /// The same for one with no parts, which no store completes. The object is put, unless the upload has been aborted.
     pub async fn complete_empty(&self, metadata: &Metadata) -> Result<Option<String>> {
-        let (object, lost) = (&self.object, Error { kind: ErrorKind::Missing, message: "NoSuchUpload".into() });
+        let (object, lost) = (&self.object, Error { kind: ErrorKind::Missing, code: Some("NoSuchUpload".into()), ..Error::other("") });
         if self.is_lost(0).await {
             return Err(object.cant("write", lost));
         }

@@ -4,7 +4,7 @@ use crate::placing::Route;
 use crate::root::SinkRoot;
 use crate::sink::{SharedSink, Sinks};
 use offshoot_state::encoding::decode;
-use offshoot_state::error::{Result, fail};
+use offshoot_state::error::{Result, outdated};
 use offshoot_state::events::OutputEvent;
 use offshoot_state::footprint;
 use offshoot_state::journal::{Entry, OpenSink, Summary};
@@ -158,7 +158,7 @@ pub fn revoke_if_lost(root: &SinkRoot, summary: &mut Summary, last_acks: &[Arc<S
     let has_printed =
         |sink: &OpenSink| sink.acknowledged.kind == Kind::Stdout && summary.printed > sink.published.received.len;
     if unfinished().any(has_printed) || !unfinished().any(|sink| last_acks.contains(&sink.acknowledged)) {
-        return fail(format!("can't write `{name}`: its staged upload has expired or been aborted. Start a new run"));
+        return outdated(format!("can't write `{name}`: its staged upload has expired or been aborted. Start a new run"));
     }
     for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
         crate::remote::completion::Completion::new(&sink.acknowledged)?.note_stranded(

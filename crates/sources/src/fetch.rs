@@ -128,7 +128,7 @@ impl Fetch {
                 let data = download.read(range.start, room);
                 data.map_err(|fault| match fault {
                     // It is damaged, and the root would carry on after the damage.
-                    Fault::Trouble(_) => fault,
+                    Fault::Outdated(_) => fault,
                     _ => reach::give_up(&self.store, &download.object, fault),
                 })?
             }

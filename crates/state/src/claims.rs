@@ -252,7 +252,7 @@ impl Claims {
 
     pub fn read_and_written<T>(&self, path: &Path) -> Result<T> {
         let advice = "Write to another path, or exclude it from the glob";
-        self.clash(path, format!("the run both reads and writes `{}`. {advice}", path.display()))
+        fail(self.clash(path, format!("the run both reads and writes `{}`. {advice}", path.display())))
     }
 
     pub fn written_twice<T>(&self, path: &Path) -> Result<T> {
@@ -263,13 +263,13 @@ impl Claims {
         }
         let advice =
             "Give each output its own path. Start a new run for that, since `resume` keeps what this one has saved";
-        self.clash(path, format!("the run writes `{}` twice. {advice}", path.display()))
+        crate::error::outdated(self.clash(path, format!("the run writes `{}` twice. {advice}", path.display())))
     }
 
-    fn clash<T>(&self, path: &Path, message: String) -> Result<T> {
+    fn clash(&self, path: &Path, message: String) -> String {
         match self.areas.kept(path) {
-            Some(kept) => fail(format!("{message}. The file from before the run is kept as `{}`", kept.display())),
-            None => fail(message),
+            Some(kept) => format!("{message}. The file from before the run is kept as `{}`", kept.display()),
+            None => message,
         }
     }
 }

@@ -9,8 +9,8 @@ pub type Result<T, E = Fault> = std::result::Result<T, E>;
 /// Why a state folder can't be made, opened or read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("{0}")]
-    Folder(String),
+    #[error("{}", message(.0))]
+    Folder(Fault),
     /// The folder is sound, but the run's last commit can't be finished.
     #[error("{}", message(.0))]
     Run(Fault),
@@ -18,7 +18,14 @@ pub enum Error {
 
 impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
-        Self::Folder(message(&fault).into())
+        Self::Folder(fault)
+    }
+}
+
+impl Error {
+    pub fn fault(&self) -> &Fault {
+        let (Self::Folder(fault) | Self::Run(fault)) = self;
+        fault
     }
 }
 
@@ -45,17 +52,27 @@ impl<T> Context<T> for io::Result<T> {
     fn cant(self, verb: &str, path: &Path) -> Result<T> {
         self.map_err(|error| {
             let message = format!("can't {verb} `{}`: {error}", path.display());
-            if offshoot_os::is_disk_full(&error) || offshoot_os::is_out_of_descriptors(&error) {
-                Fault::OverLimit(message)
-            } else {
-                Fault::Failed(message)
-            }
+            fault_behind(&error).unwrap_or(Fault::Failed)(message)
         })
+    }
+}
+
+/// The fault for an error that is no fault of the program's.
+pub fn fault_behind(error: &io::Error) -> Option<fn(String) -> Fault> {
+    match offshoot_s3::Error::behind(error) {
+        Some(error) => error.is_outage.then_some(Fault::Outage),
+        None if offshoot_os::is_disk_full(error) => Some(Fault::NoRoom),
+        None => offshoot_os::is_out_of_descriptors(error).then_some(Fault::OverLimit),
     }
 }
 
 pub fn fail<T>(message: impl Into<String>) -> Result<T> {
     Err(Fault::Failed(message.into()))
+}
+
+/// The message should say that it takes a new run.
+pub fn outdated<T>(message: impl Into<String>) -> Result<T> {
+    Err(Fault::Outdated(message.into()))
 }
 
 pub fn diverged<T>(output: impl std::fmt::Display) -> Result<T> {

@@ -4,7 +4,7 @@
 //! notice that a source has changed, or that another run has replaced an output, and what it takes its claims from.
 
 use crate::encoding::key_of;
-use crate::error::{Context, Result, fail, found};
+use crate::error::{Context, Result, found, outdated};
 use crate::journal::{self, Entry, Journal};
 use crate::own_folder::moved;
 use crate::remote::audit::{Audit, Audited};
@@ -274,7 +274,7 @@ fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Re
 }
 
 pub fn replaced<T>(by: &str, path: &Path) -> Result<T> {
-    fail(format!(
+    outdated(format!(
         "{by} has replaced `{}`, which this run wrote, so their outputs may be mixed. Start a new run, or give each its \
          own folder",
         path.display()

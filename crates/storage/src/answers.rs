@@ -31,8 +31,10 @@ impl Store {
         }
         let (number, question) = decode::<(u64, Question)>(message)?;
         self.root()?;
-        let answer: Answer = reply(self, question).map_err(|fault| {
-            (matches!(fault, Fault::OverLimit(_)), offshoot_state::error::Error::from(fault).to_string())
+        let answer: Answer = reply(self, question).map_err(|fault| match fault {
+            // These would be orders to the step that has asked.
+            Fault::StaleState | Fault::OnlyOnRoot => Fault::Failed(offshoot_state::error::Error::from(fault).to_string()),
+            fault => fault,
         });
         Ok(Some(encode(&(number, answer))))
     }

@@ -39,4 +39,5 @@ pub use status::{
     OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
     stdout_offset, written_paths,
 };
+pub use offshoot_state::error::fault_behind;
 pub use store::{Recovered, Store, object_in_reach};

@@ -201,7 +201,7 @@ impl Store {
         let root = self.root()?;
         let record = if root.keeps_records { record } else { &[] };
         let committed = root.folder.quota.while_freeing(|| commit::commit(root, record, acks, is_salvage));
-        if committed.is_err() && root.folder.is_mirrored() && !offshoot_s3::limits::has_met_outage() {
+        if committed.as_ref().is_err_and(|fault| !matches!(fault, Fault::Outage(_))) && root.folder.is_mirrored() {
             // A later root may have published what this one staged. Only a write to the record can rule that out.
             root.journal.append(&Entry::Incarnation(root.incarnation)).and_then(|()| root.journal.sync())?;
         }

@@ -196,7 +196,7 @@ pub struct Start<'a> {
     pub scratch: &'a Path,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Fault {
     /// The run ends as `failed`, unless a `try` catches it.
     Failed(String),
@@ -206,7 +206,7 @@ pub enum Fault {
     Outage(String),
     /// The same if what the run rests on has changed, so that only a new run gets on.
     Outdated(String),
-    /// A disk is full. The run ends as `over_limit`.
+    /// A disk or a machine is full. The run ends as `over_limit`.
     NoRoom(String),
     /// The run ends as `over_limit`.
     OverLimit(String),

@@ -6,6 +6,7 @@
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use reqwest::header::RETRY_AFTER;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 /// A request that makes no progress for this long is sent again. Each further try waits twice as long, in case the
@@ -151,13 +152,19 @@ pub async fn retry<T, E, F: Future<Output = Result<T, E>>>(
 }
 
 static PATIENCE_ENDS_AT: Mutex<Option<Instant>> = Mutex::new(None);
+static HAS_STOPPED_WAITING: AtomicBool = AtomicBool::new(false);
 
 /// From now on this process tries nothing again, and bears only a short silence.
 pub fn stop_waiting() {
-    *PATIENCE_ENDS_AT.lock() = Some(Instant::now());
+    HAS_STOPPED_WAITING.store(true, Relaxed);
 }
 
-/// The same, but only for as long as `work` goes on beyond `time`.
+/// For a root that still has its `finally` to run.
+pub fn wait_again() {
+    HAS_STOPPED_WAITING.store(false, Relaxed);
+}
+
+/// As [`stop_waiting`], but only for as long as `work` goes on beyond `time`.
 pub fn within<T>(time: Option<Duration>, work: impl FnOnce() -> T) -> T {
     *PATIENCE_ENDS_AT.lock() = time.and_then(|time| Instant::now().checked_add(time));
     let result = work();
@@ -166,7 +173,7 @@ pub fn within<T>(time: Option<Duration>, work: impl FnOnce() -> T) -> T {
 }
 
 pub fn is_ending() -> bool {
-    PATIENCE_ENDS_AT.lock().is_some_and(|end| Instant::now() >= end)
+    HAS_STOPPED_WAITING.load(Relaxed) || PATIENCE_ENDS_AT.lock().is_some_and(|end| Instant::now() >= end)
 }
 
 pub fn silence_max(wanted: Duration) -> Duration {

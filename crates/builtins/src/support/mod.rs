@@ -130,7 +130,7 @@ pub fn is_lenient(start: &Start<'_>, place: usize) -> bool {
 
 pub fn scratch_fault(error: io::Error) -> Fault {
     let message = format!("can't use a temporary file in the engine's scratch folder: {error}");
-    if offshoot_os::is_scratch_full(&error) { Fault::OverLimit(message) } else { Fault::Trouble(message) }
+    if offshoot_os::is_scratch_full(&error) { Fault::NoRoom(message) } else { Fault::Trouble(message) }
 }
 
 /// Data for a message, in quotes. The root knows a secret that was cut short by the mark that follows them.

@@ -5,7 +5,7 @@ use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
 use crate::returning::Returned;
 use crate::state::StateArg;
-use offshoot_core::{Outcome, Status};
+use offshoot_core::{FailureKind, Outcome, Status};
 use offshoot_engine::{EventFile, Refused, Successor};
 use offshoot_run::{Briefing, Ending, GivenOptions, Record};
 use std::path::{Path, PathBuf};
@@ -86,7 +86,7 @@ fn success(state: &Path, is_served: bool) -> Option<Outcome> {
 
 /// The advice holds the run's parameters, so it is only for the terminal, and never for a service's readers.
 fn advise(mut refusal: Error, state: &Path, served: &Served) -> Error {
-    if !served.is_served() && crate::error::needs_new_run(&refusal.text) {
+    if !served.is_served() && refusal.kind == FailureKind::Outdated {
         refusal.text += &format!("\n{}", crate::next_step::after(&refusal.outcome(), state));
     }
     refusal

@@ -107,15 +107,14 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let mut root = Root::create(state, &prepared.record, &prepared.program, prepared.term(), prepared.options.timeout)
-        .map_err(Error::invalid)?;
+    let mut root = Root::create(state, &prepared.record, &prepared.program, prepared.term(), prepared.options.timeout)?;
     let own_directory = prepared.briefing.as_ref().and_then(|briefing| briefing.own_directory.as_ref());
     if own_directory.is_some_and(|(_, here)| *here == prepared.record.working_directory) {
         let noted = root.store().note_uploaded_base();
-        noted.map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+        noted.map_err(offshoot_run::Error::of_fault)?;
     }
     if prepared.briefing.as_ref().is_some_and(|briefing| briefing.may_have_begun) {
-        root.store().note_copy().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+        root.store().note_copy().map_err(offshoot_run::Error::of_fault)?;
     }
     // It keeps the runs' records out of the project's commits.
     let ignore_file = (is_temporary && new_folders > 1).then(|| Path::new(folder::RUNS).join(".gitignore"));

@@ -181,15 +181,21 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
         _ => {}
     }
     match serde_json::from_value(serde_json::json!(status)) {
-        Ok(Status::Succeeded) => downloaded.and(checked).map_err(Error::failed),
+        Ok(Status::Succeeded) => {
+            // Its `stderr` has how each earlier root ended, and a success adds nothing there.
+            if !is_submitted {
+                say!("run {id} has succeeded");
+            }
+            downloaded.and(checked).map_err(Error::failed)
+        }
         Ok(status) => {
             let (name, message) = (status.name(), message.unwrap_or_default());
             // A run that has saved nothing has no outcome of its own.
             let saved = client.status(id, true).await.ok().and_then(|json| serde_json::from_str::<Outcome>(&json).ok());
-            let recurs = saved.is_some_and(|saved| saved.status == status && saved.recurs);
-            let way = Way::after(&Outcome { recurs, ..Outcome::new(status, &message) }, superseded_by.is_some());
+            let outcome = saved.filter(|saved| saved.status == status).unwrap_or_else(|| Outcome::new(status, ""));
+            let way = Way::after(&outcome, superseded_by.is_some());
             let text = format!("offshoot: {name}: {message}\n{}", way.in_service(id));
-            Err(Error { status, text, coloured: None, refusal: None })
+            Err(Error::new(status, text))
         }
         Err(_) => unreachable!("the run has ended"),
     }

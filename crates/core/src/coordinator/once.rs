@@ -95,8 +95,8 @@ fn is_within(name: &str, outer: &str) -> bool {
     name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
 }
 
-fn advice<'a>(name: &str, others: impl Iterator<Item = &'a String>) -> String {
-    let others = String::from_iter(BTreeSet::from_iter(others).into_iter().map(|other| format!(" --again '{other}'")));
+fn advice(name: &str, others: &BTreeSet<&String>) -> String {
+    let others = String::from_iter(others.iter().map(|other| format!(" --again '{other}'")));
     let whom = if others.is_empty() { "" } else { " for it and for the others named here" };
     format!("If another time is safe{whom}, give `resume` the option `--again '{name}'{others}`")
 }
@@ -148,11 +148,12 @@ impl Coordinator {
             let all = if self.settings.is_state_a_copy { self.names_around_once(0) } else { Vec::new() };
             let shown = all.iter().find(|outer| is_within(name, outer)).map_or(name, String::as_str);
             let others = others.filter(|other| !all.iter().any(|outer| is_within(other, outer)));
-            let others = others.chain(all.iter().filter(|outer| *outer != shown));
+            let others = BTreeSet::from_iter(others.chain(all.iter().filter(|outer| *outer != shown)));
             let numbered = once.numbered.iter().find(|(_, it)| *it == name);
             let step = numbered.and_then(|(path, _)| once.unfinished.get(path)).map_or(name, String::as_str);
-            let message = format!("this command {why}, and it may run only once. {}", advice(shown, others));
-            return self.end_run(Outcome::of(step, Status::Failed, &message));
+            let message = format!("this command {why}, and it may run only once. {}", advice(shown, &others));
+            let again = [shown.to_owned()].into_iter().chain(others.into_iter().cloned()).collect();
+            return self.end_run(Outcome { again, ..Outcome::of(step, Status::Failed, &message) });
         }
         self.note_running(path.clone(), from.id);
         self.once.unfinished.insert(path.clone(), own_name.into());

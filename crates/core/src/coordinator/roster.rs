@@ -211,7 +211,7 @@ impl Coordinator {
                 let why = format!(
                     "the spool can't hold its output until its place is free: raise --spool, or give the run more engines. {message}"
                 );
-                Outcome::of(&producer, Status::OverLimit, &why)
+                Outcome::of_full_spool(&producer, &why)
             }
             None => Outcome { subgraph: Some(subgraph), ..Outcome::new(Status::NoEngine, message) },
         };

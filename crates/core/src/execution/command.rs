@@ -1022,7 +1022,7 @@ impl Execution {
             }
             CommandOutcome::Lost | CommandOutcome::Killed => return self.go_back(id, Going::ToReplay, |_| false),
             CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
-            CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::OverLimit(why))),
+            CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::NoRoom(why))),
             CommandOutcome::OverMemory(_) if outgrowing::has_larger_size(self, id) => {
                 return outgrowing::report(self, id);
             }

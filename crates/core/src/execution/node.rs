@@ -127,8 +127,8 @@ impl Node {
 }
 
 pub(super) fn outcome(name: &str, fault: Fault) -> Outcome {
-    let Outcome { status, message, .. } = fault.into();
-    Outcome::of(name, status, &message)
+    let Outcome { status, message, kind, .. } = fault.into();
+    Outcome { kind, ..Outcome::of(name, status, &message) }
 }
 
 impl Execution {
@@ -255,7 +255,7 @@ impl Execution {
     pub(super) fn check(&mut self, id: NodeId, result: Result<(), Fault>) {
         match result {
             Ok(()) => {}
-            Err(fault @ Fault::Failed(_)) => self.hold(id, outcome(&self.node_name(id), fault), false),
+            Err(fault @ (Fault::Failed(_) | Fault::Outage(_))) => self.hold(id, outcome(&self.node_name(id), fault), false),
             Err(fault) => self.fail(outcome(&self.node_name(id), fault)),
         }
     }

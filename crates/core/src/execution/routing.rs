@@ -194,13 +194,13 @@ impl Execution {
                      there is: raise --spool, or give the run more engines",
                     self.streams.spool_quota()
                 );
-                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+                self.fail(Outcome::of_full_spool(&self.stream_name(stream), &message));
             }
             NoRoomToCompare(stream) => self.on_no_room_to_compare(stream),
             RemadeTooOften(stream, times) => {
                 let message =
                     format!("its output was made again {times} times, and each time the spool lost part of it");
-                self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+                self.fail(Outcome::of_full_spool(&self.stream_name(stream), &message));
             }
         }
     }
@@ -211,7 +211,7 @@ impl Execution {
              can't be made again",
             self.streams.spool_quota()
         );
-        self.fail(Outcome::of(&self.stream_name(stream), Status::OverLimit, &message));
+        self.fail(Outcome::of_full_spool(&self.stream_name(stream), &message));
     }
 
     /// Takes all that the root says, except that this engine is to end.

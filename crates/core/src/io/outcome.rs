@@ -49,10 +49,12 @@ pub enum FailureKind {
     Input,
     /// A request to an object store was given up, and might succeed later.
     Outage,
-    /// A disk or a spool had no room.
+    /// A disk, a spool or a command's machine had no room.
     NoRoom,
     /// What the run rests on has changed, so only a new run gets on.
     Outdated,
+    /// An earlier release began or accepted the run, and only that can carry it on.
+    EarlierRelease,
     #[default]
     Other,
 }
@@ -119,6 +121,11 @@ impl Outcome {
     pub(crate) fn of(subgraph: &str, status: Status, message: &str) -> Self {
         let subgraph = if subgraph.is_empty() { "main" } else { subgraph };
         Self { subgraph: Some(subgraph.into()), ..Self::new(status, format!("{subgraph}: {message}")) }
+    }
+
+    /// The spool has reached its quota, or its disk's end.
+    pub(crate) fn of_full_spool(subgraph: &str, message: &str) -> Self {
+        Self { kind: FailureKind::NoRoom, ..Self::of(subgraph, Status::OverLimit, message) }
     }
 }
 

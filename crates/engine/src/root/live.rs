@@ -21,6 +21,7 @@ use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
 use offshoot_os::Stderr;
+use offshoot_run::Error;
 use offshoot_run::cache::PastFile;
 use offshoot_run::term::Term;
 use offshoot_storage::Store;
@@ -98,7 +99,7 @@ impl Live {
             || (incarnation > 1 && settings.has_outside_orchestrator)
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy(has_effects));
-            settings.is_state_a_copy = is_a_copy.map_err(|fault| Outcome::from(fault).message)?;
+            settings.is_state_a_copy = is_a_copy.map_err(Error::of_fault)?;
         }
 
         let driver = Driver::new(&folder, root.store(), memory_bytes);
@@ -281,7 +282,7 @@ impl Live {
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
         if let Some(term) = launch.term.as_ref().filter(|_| incarnation == 1)
-            && term.has_heir().map_err(|error| error.to_string())?
+            && term.has_heir().map_err(Error::of)?
         {
             return Err(Refused::taken_over());
         }
@@ -591,9 +592,9 @@ fn conclude(
 
 /// After a power loss from here on, the folder says that the run was interrupted, and not that it last ended otherwise.
 /// That it has begun at all `must_be_known` if it owes a `finally`, or if a service would begin it again.
-fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), String> {
+fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), Error> {
     if must_be_known {
-        root.store.sync().map_err(|fault| Outcome::from(fault).message)?;
+        root.store.sync().map_err(Error::of_fault)?;
     }
     let mark = || {
         if offshoot_run::Ending::forget(&root.state)? || must_be_known {
@@ -659,11 +660,11 @@ fn join<T>(result: mpsc::Receiver<T>) -> T {
     result.recv().expect("a thread of the root has panicked")
 }
 
-fn cannot(action: &str) -> impl Fn(io::Error) -> String {
-    move |error| format!("cannot {action}: {error}")
+fn cannot(action: &str) -> impl Fn(io::Error) -> Error {
+    Error::cannot(action)
 }
 
 fn write_fault(what: &str, error: &io::Error) -> Fault {
     let message = format!("cannot write the run's {what}: {error}");
-    if offshoot_os::is_disk_full(error) { Fault::OverLimit(message) } else { Fault::Failed(message) }
+    offshoot_storage::fault_behind(error).unwrap_or(Fault::Failed)(message)
 }

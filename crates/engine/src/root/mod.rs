@@ -19,7 +19,7 @@ mod scratch;
 mod standing;
 
 pub use ports::Ports;
-pub use reception::was_cancelled_awaiting_store;
+pub use reception::was_cancelled_before_core;
 
 use crate::process::Process;
 use control::Control;
@@ -30,8 +30,8 @@ use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
 use offshoot_run::term::{self, Term};
-use offshoot_run::{Record, Refusal, folder};
-use offshoot_s3::limits::{stop_waiting, within};
+use offshoot_run::{Error, Reason, Record, Refusal, folder};
+use offshoot_s3::limits::{stop_waiting, wait_again, within};
 use offshoot_storage::{KeptDownloads, Observer, OutputEvent, STILL_GOING, Store};
 use offshoot_treatment::{Fault, Registry};
 use reception::Reception;
@@ -79,6 +79,12 @@ impl From<Outcome> for Refused {
     }
 }
 
+impl From<Error> for Refused {
+    fn from(error: Error) -> Self {
+        Outcome { kind: error.kind_of_failure(), ..Outcome::new(Status::Invalid, error.to_string()) }.into()
+    }
+}
+
 impl From<String> for Refused {
     fn from(message: String) -> Self {
         Outcome::new(Status::Invalid, message).into()
@@ -101,11 +107,11 @@ impl Presence {
                 refusal: Some(Refusal::StillGoing),
                 ..format!("the run in `{}` {STILL_GOING}", state.display()).into()
             },
-            _ => format!("cannot write in the state folder: {error}").into(),
+            _ => Error::cannot("write in the state folder")(error).into(),
         })?;
         let (local, reception) = (folder::local(state), reception.clone());
         let control = process.runtime().block_on(Control::listen(&local, move |request| reception.ask(request)));
-        Ok(Self { control: control.map_err(|error| format!("cannot open the control endpoint: {error}"))?, events })
+        Ok(Self { control: control.map_err(Error::cannot("open the control endpoint"))?, events })
     }
 }
 
@@ -205,17 +211,16 @@ pub struct Successor {
 
 impl Successor {
     /// Call it before any thread starts. Nothing is written until `accept` has passed the run's record.
-    pub fn new<T, E: ToString>(
+    pub fn new<T>(
         state: &Path,
         timeout: Option<Duration>,
-        accept: impl FnOnce(&Record) -> Result<T, E>,
+        accept: impl FnOnce(&Record) -> Result<T, Error>,
     ) -> Result<(Self, Record, T), Refused> {
         let (process, reception) = start_process(timeout)?;
         let _downloads = KeptDownloads::begin();
         let record = within(timeout, || Record::require(state))
-            .inspect_err(|_| stop_waiting())
-            .map_err(|error| error.to_string())?;
-        let accepted = accept(&record).inspect_err(|_| stop_waiting()).map_err(|error| error.to_string())?;
+            .inspect_err(|_| stop_waiting())?;
+        let accepted = accept(&record).inspect_err(|_| stop_waiting())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
         Ok((
@@ -245,22 +250,17 @@ impl Successor {
     /// A service's root does so only while the run is in its `term`. One that `only_ends` it runs just `finally`.
     /// The error is a success if the store knows of one.
     pub fn take_over(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Refused> {
-        within(if self.reception.is_cancelled() { Some(Duration::ZERO) } else { timeout }, || {
-            self.open(term, only_ends, timeout)
-        })
-        .inspect_err(|_| stop_waiting())
+        within(timeout, || self.open(term, only_ends, timeout)).inspect_err(|_| stop_waiting())
     }
 
     fn open(self, term: Option<&Term>, only_ends: bool, timeout: Option<Duration>) -> Result<Root, Refused> {
         let Self { presence, process, reception, state, run_id, must_announce, _downloads, pipe_reader, .. } = self;
         let events = Events::default();
-        let invalid = |message: String| Refused::from(message);
         let url = state.to_str().filter(|url| Location::is_object(url.as_bytes())).map(|url| url.trim_end_matches('/'));
-        let unreadable = |error: offshoot_s3::Error| invalid(error.to_string());
-        if term.map_or(Ok(false), Term::has_heir).map_err(unreadable)? {
+        if term.map_or(Ok(false), Term::has_heir).map_err(Error::of)? {
             return Err(Refused::taken_over());
         }
-        if let Some(success) = offshoot_run::success::noted(&state, &run_id).map_err(|it| invalid(it.to_string()))? {
+        if let Some(success) = offshoot_run::success::noted(&state, &run_id)? {
             return Err(success.into());
         }
         // It is first asked once nothing else can refuse this root, since it ends the term of the run's last keeper.
@@ -269,7 +269,7 @@ impl Successor {
         let is_our_term = || {
             if let Some(own) = self.returns_after
                 && offshoot_storage::last_root(&state)
-                    .map_err(|error| Fault::Failed(error.to_string()))?
+                    .map_err(|error| error.fault().clone())?
                     .is_some_and(|(_, last)| last > own)
             {
                 return Err(Fault::Failed(ownership::Loss::Replaced.outcome().message));
@@ -313,7 +313,7 @@ impl Successor {
         });
         let store = opened.map_err(|error| match error {
             _ if has_heir.get() => Refused::taken_over(),
-            offshoot_storage::Error::Folder(message) => invalid(message),
+            offshoot_storage::Error::Folder(fault) => Error::of_fault(fault).into(),
             offshoot_storage::Error::Run(fault) => {
                 Scratch::prepare(None, &folder::local(&state)).remove();
                 Outcome::from(fault).into()
@@ -322,14 +322,14 @@ impl Successor {
         if let Some(success) = success {
             // The last root may have died before the earlier records had left the bucket.
             conclusion::replace_records(&store, &state, &folder::local(&state), &success);
-            offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(unreadable)?;
+            offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(Error::of)?;
             return Err(success.into());
         }
         if self.accepts_empty_input {
             store.accept_empty_input();
         }
         // The first note may have expired while this process stood still.
-        announce().map_err(unreadable)?;
+        announce().map_err(Error::of)?;
         Ok(Root {
             presence: Some(presence),
             process,
@@ -351,9 +351,9 @@ impl Root {
         program: &Program,
         term: Option<&Term>,
         timeout: Option<Duration>,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, Refused> {
         let ((process, reception), events) = (start_process(timeout)?, Events::default());
-        let (encoded, base) = (record.encode().map_err(|error| error.to_string())?, &record.working_directory);
+        let (encoded, base) = (record.encode()?, &record.working_directory);
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store = within(timeout, || {
             let Some(term) = term.cloned() else {
@@ -365,16 +365,16 @@ impl Root {
                     }
                     store.begin_saving().map(|()| store)
                 };
-                return create().map_err(|it: offshoot_storage::Error| it.to_string());
+                return create().map_err(|error: offshoot_storage::Error| Error::of(error));
             };
             let begun =
                 process.runtime().spawn_blocking(move || term.begin().map(|is_keeper| (!is_keeper).then_some(term)));
             let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));
             let latecomer =
-                process.runtime().block_on(begun).expect("it doesn't panic").map_err(|it| it.to_string())?;
-            let store = store.map_err(|error| error.to_string())?;
+                process.runtime().block_on(begun).expect("it doesn't panic").map_err(Error::of)?;
+            let store = store.map_err(Error::of)?;
             // If its own term has ended instead, the root finds that out before it runs anything.
-            latecomer.as_ref().map(Term::succeed).transpose().map_err(|error| error.to_string())?;
+            latecomer.as_ref().map(Term::succeed).transpose().map_err(Error::of)?;
             Ok(store)
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);
@@ -418,6 +418,7 @@ impl Root {
         let (live, parts) = Live::start(&mut self, launch, &scratch).inspect_err(|_| scratch.remove())?;
         // The core's own clock comes first, so that the run ends by its timeout and not by a request's.
         let timeout_at = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        wait_again();
         let finish =
             within(timeout.map(|it| it.saturating_add(CORE_LEAD)), || live.run(&mut self, parts, &scratch, timeout_at));
         self.store.close();
@@ -425,9 +426,9 @@ impl Root {
     }
 }
 
-fn make_local_folder(state: &Path) -> Result<PathBuf, String> {
+fn make_local_folder(state: &Path) -> Result<PathBuf, Error> {
     let folder = folder::local(state);
-    offshoot_os::create_private_dir(&folder).map_err(|error| format!("cannot make `{}`: {error}", folder.display()))?;
+    offshoot_os::create_private_dir(&folder).map_err(Error::cannot(&format!("make `{}`", folder.display())))?;
     Ok(folder)
 }
 

@@ -4,8 +4,8 @@ use crate::driver::Driver;
 use offshoot_core::{FailureKind, Input, Leases, Outcome, Status};
 use offshoot_run::pulses::{self, PULSE_LIFE, Pulse, Pulses, Silence};
 use offshoot_run::take_overs::Bulletin;
-use offshoot_s3::limits::take_outage;
 use offshoot_storage::{Ownership, Store};
+use offshoot_treatment::Fault;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -182,11 +182,10 @@ impl Watch {
     pub fn await_store(&self, state: &Path, gives_up: impl Fn() -> bool) -> Option<Loss> {
         crate::warn("the run's state is out of reach, so the run has stopped. It carries on when the store is back");
         while !gives_up() {
-            take_outage();
             match offshoot_storage::has_record(state).map(|_| self.store.ownership(self.lease)) {
                 Ok(Ownership::Ours) => return None,
                 Ok(Ownership::Replaced | Ownership::Doubled) => return Some(Loss::Replaced),
-                Err(_) if !take_outage() => break,
+                Err(error) if !matches!(error.fault(), Fault::Outage(_)) => break,
                 _ => std::thread::sleep(RETURN_LOOK_PERIOD),
             }
         }

@@ -12,9 +12,9 @@ use tokio::sync::oneshot;
 
 static WAS_CANCELLED_BEFORE_CORE: AtomicBool = AtomicBool::new(false);
 
-/// Whether this process was cancelled before its core ran, and has given up a request to the object store.
-pub fn was_cancelled_awaiting_store() -> bool {
-    WAS_CANCELLED_BEFORE_CORE.load(Relaxed) && offshoot_s3::limits::has_met_outage()
+/// A cancel then ends any wait for the object store.
+pub fn was_cancelled_before_core() -> bool {
+    WAS_CANCELLED_BEFORE_CORE.load(Relaxed)
 }
 
 #[derive(Clone, Default)]

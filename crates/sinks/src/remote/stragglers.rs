@@ -4,7 +4,7 @@
 use crate::root::SinkRoot;
 use offshoot_s3::{Head, Object, wait};
 use offshoot_state::encoding::key_of;
-use offshoot_state::error::{Result, fail};
+use offshoot_state::error::{Result, outdated};
 use std::cell::Cell;
 
 fn fact(object: &Object) -> u64 {
@@ -29,7 +29,7 @@ pub(super) fn check_name(root: &SinkRoot, object: &Object) -> Result<()> {
     if !root.identities.lock().is_known(fact(object))? {
         return Ok(());
     }
-    fail(format!(
+    outdated(format!(
         "can't write `{object}` again: an unanswered removal of that name may still arrive, and take the new object. \
          Start a new run, with names that don't come again"
     ))

@@ -4,7 +4,7 @@ use super::{GROUP_FILES_MAX, Outlet, Record, Rolling};
 use crate::remote::completion::at_once;
 use crate::root::SinkRoot;
 use offshoot_state::encoding::key_of;
-use offshoot_state::error::{Result, diverged, fail};
+use offshoot_state::error::{Result, diverged, outdated};
 use offshoot_state::footprint::replaced;
 use offshoot_state::journal::OpenSink;
 use offshoot_state::lost_disks::LostDisks;
@@ -30,7 +30,7 @@ impl Sight {
     /// For a path that the sink is about to write. A file from before its first is only an old one.
     pub fn check_is_no_newer(&self, root: &SinkRoot, sink: u64, place: &Path) -> Result<()> {
         if self.is_of_another_run(root) && began(root, sink)?.is_some_and(|began| self.time > began) {
-            return fail(format!(
+            return outdated(format!(
                 "another run has written `{}` since this one began to write there, so their outputs would be mixed. \
                  Start a new run, or give each its own folder",
                 place.display()

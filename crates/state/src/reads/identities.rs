@@ -2,7 +2,7 @@
 
 use super::pattern::is_optional;
 use crate::encoding::key_of;
-use crate::error::{Result, fail};
+use crate::error::{Result, outdated};
 use crate::footprint::{Paths, Read};
 use crate::journal::{Entry, Journal};
 use crate::root::Root;
@@ -267,18 +267,18 @@ impl Matches {
 
 pub fn listing_changed<T>(glob: &str, path: Option<&[u8]>) -> Result<T> {
     let place = path.map_or("its end".into(), |path| format!("`{}`", String::from_utf8_lossy(path)));
-    fail(format!(
+    outdated(format!(
         "`{glob}` has changed since the run first read it: a file was changed, added or removed at {place}. Start a new run"
     ))
 }
 
 pub fn came_or_went<T>(source: impl std::fmt::Display, is_there: bool) -> Result<T> {
     let [then, now] = if is_there { ["missing", "there"] } else { ["there", "missing"] };
-    fail(format!(
+    outdated(format!(
         "`{source}` has changed since the run first looked for it: it was {then}, and is now {now}. Start a new run"
     ))
 }
 
 pub fn changed<T>(source: impl std::fmt::Display) -> Result<T> {
-    fail(format!("`{source}` has changed since the run first read it. Start a new run"))
+    outdated(format!("`{source}` has changed since the run first read it. Start a new run"))
 }

@@ -7,7 +7,7 @@ use super::questions::{Question, ask};
 use super::wait;
 use crate::access::Access;
 use crate::encoding::{decode_state, encode, key_of};
-use crate::error::{Result, fail};
+use crate::error::{Result, outdated};
 use crate::locators::Locator;
 use crate::reads::identities::changed;
 use crate::root::Root;
@@ -140,7 +140,7 @@ impl Download {
         if let Some(store) = self.store.clone() {
             wait(ask(store, Question::FirstSeen { key: damage(&name), value: 0 }))?;
         }
-        Err(Fault::Trouble(format!("can't read `{name}`: {why}. Start a new run")))
+        outdated(format!("can't read `{name}`: {why}. Start a new run"))
     }
 
     /// For a checkpoint. It is empty if nothing is being compared.
@@ -197,7 +197,7 @@ pub fn check_undamaged(root: &Root, object: &str) -> Result<()> {
     if !root.identities.lock().is_known(damage(object))? {
         return Ok(());
     }
-    fail(format!("what the run has read of `{object}` didn't have the store's checksum. Start a new run"))
+    outdated(format!("what the run has read of `{object}` didn't have the store's checksum. Start a new run"))
 }
 
 /// Servers quote an ETag in some answers and not in others.

@@ -110,7 +110,7 @@ pub enum Question {
 }
 
 /// A refusal says whether it is a matter of a limit.
-pub type Answer = Result<Vec<u8>, (bool, String)>;
+pub type Answer = Result<Vec<u8>>;
 
 /// An engine's line to its root.
 pub struct Line {
@@ -155,8 +155,7 @@ pub async fn ask_for<T: DeserializeOwned>(store: Arc<dyn Access>, question: Ques
         (line.send)(encode(&(number, &question)));
         match tokio::time::timeout(ASK_AGAIN_AFTER, &mut answer).await {
             Ok(Ok(Ok(value))) => return decode(&value),
-            Ok(Ok(Err((true, why)))) => return Err(Fault::OverLimit(why)),
-            Ok(Ok(Err((false, why)))) => return fail(why),
+            Ok(Ok(Err(fault))) => return Err(fault),
             Ok(Err(_)) => return fail("the line to the root is closed"),
             Err(_) => {}
         }

@@ -116,7 +116,7 @@ impl Execution {
              with what it gave before: raise --spool",
             self.streams.spool_quota()
         );
-        self.fail(Outcome::of(&self.stream_name(out), Status::OverLimit, &message));
+        self.fail(Outcome::of_full_spool(&self.stream_name(out), &message));
     }
 
     /// For an attempt that has given all of its output.
