@@ -114,7 +114,9 @@ impl Prepared {
     /// A run that is superseded is still owed its `finally`.
     fn check_not_superseded(&self) -> Result {
         let Some(place) = self.place().filter(|_| self.ended.is_none()) else { return Ok(()) };
-        let later = place.superseder().map_err(|error| Error { kind: error.kind_of_failure(), ..Error::invalid(place.unreadable(&error)) })?;
+        let later = place
+            .superseder()
+            .map_err(|error| Error { kind: error.kind_of_failure(), ..Error::invalid(place.unreadable(&error)) })?;
         let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
         let status = if self.briefing.is_some() { Status::Cancelled } else { Status::Invalid };
         Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })

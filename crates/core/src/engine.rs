@@ -438,7 +438,7 @@ impl Engine {
             Directive::SaveLastOutput => self.execution.begin_saving(),
             Directive::HoldCommands => self.execution.placement_mut().add_remnant(Remnant::EarlierRoot, &[]),
             Directive::LetCommandsStart => self.execution.placement_mut().remove_remnant(Remnant::EarlierRoot),
-            Directive::CloseJobs => execution::Jobs::close(&mut self.execution),
+            Directive::CloseJobs(failed) => execution::Jobs::close(&mut self.execution, &failed),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),

@@ -145,7 +145,10 @@ pub(crate) fn verdict(claim: &Claim, stop: &Stop, Service { has_replicas, resume
     match (&stop.ending, stop.cause) {
         // A root of an earlier release gives no cause when its machine shuts down.
         (Some(RootEnding { outcome, owes_finally, refusal, .. }), None)
-            if status != Some(Status::Cancelled) || claim.is_cancelling || stop.is_cancelled_by_hand || outcome.is_recalled =>
+            if status != Some(Status::Cancelled)
+                || claim.is_cancelling
+                || stop.is_cancelled_by_hand
+                || outcome.is_recalled =>
         {
             let owes_finally = *owes_finally || stop.has_left_earlier_root && outcome.status != Status::Succeeded;
             let verdict =

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use offshoot_commands::{SecretForms, masked};
-use offshoot_core::{Outcome, Secrets};
+use offshoot_core::Secrets;
 use offshoot_graph::UNKNOWN_SECRET;
 use offshoot_run::secret_history::{Recalled, SecretHistory};
 use offshoot_storage::Store;

@@ -8,7 +8,7 @@ use crate::signer::Signer;
 use bytes::Bytes;
 use futures::{Stream, stream};
 use http::header::SERVER;
-use http::{Method, Response, StatusCode};
+use http::{Method, Response};
 use object_store::RetryConfig;
 use object_store::aws::AmazonS3;
 use parking_lot::Mutex;

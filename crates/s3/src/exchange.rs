@@ -63,7 +63,9 @@ where
     S: Stream<Item = io::Result<Bytes>> + Send + 'static,
 {
     if is_signed(&request) && len > 0 {
-        request.headers.insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| Error::other(error.to_string()))?);
+        request
+            .headers
+            .insert(CONTENT_MD5, content_md5(len, body()).await.map_err(|error| Error::other(error.to_string()))?);
     }
     let request = &request;
     let note_doubt = &note_doubt;

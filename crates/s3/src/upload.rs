@@ -255,7 +255,8 @@ impl Upload {
 
     /// The same for one with no parts, which no store completes. The object is put, unless the upload has been aborted.
     pub async fn complete_empty(&self, metadata: &Metadata) -> Result<Option<String>> {
-        let (object, lost) = (&self.object, Error { kind: ErrorKind::Missing, code: Some("NoSuchUpload".into()), ..Error::other("") });
+        let (object, lost) =
+            (&self.object, Error { kind: ErrorKind::Missing, code: Some("NoSuchUpload".into()), ..Error::other("") });
         if self.is_lost(0).await {
             return Err(object.cant("write", lost));
         }

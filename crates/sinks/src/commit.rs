@@ -158,7 +158,9 @@ pub fn revoke_if_lost(root: &SinkRoot, summary: &mut Summary, last_acks: &[Arc<S
     let has_printed =
         |sink: &OpenSink| sink.acknowledged.kind == Kind::Stdout && summary.printed > sink.published.received.len;
     if unfinished().any(has_printed) || !unfinished().any(|sink| last_acks.contains(&sink.acknowledged)) {
-        return outdated(format!("can't write `{name}`: its staged upload has expired or been aborted. Start a new run"));
+        return outdated(format!(
+            "can't write `{name}`: its staged upload has expired or been aborted. Start a new run"
+        ));
     }
     for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
         crate::remote::completion::Completion::new(&sink.acknowledged)?.note_stranded(

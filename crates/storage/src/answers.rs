@@ -33,7 +33,9 @@ impl Store {
         self.root()?;
         let answer: Answer = reply(self, question).map_err(|fault| match fault {
             // These would be orders to the step that has asked.
-            Fault::StaleState | Fault::OnlyOnRoot => Fault::Failed(offshoot_state::error::Error::from(fault).to_string()),
+            Fault::StaleState | Fault::OnlyOnRoot => {
+                Fault::Failed(offshoot_state::error::Error::from(fault).to_string())
+            }
             fault => fault,
         });
         Ok(Some(encode(&(number, answer))))

@@ -28,6 +28,7 @@ pub use offshoot_sinks::piped::{PipeReader, hand_pipe_over};
 pub use offshoot_sources::git::remote as git;
 pub use offshoot_state::enclosure::Remark;
 pub use offshoot_state::error::Error;
+pub use offshoot_state::error::fault_behind;
 pub use offshoot_state::events::{Observer, OutputEvent};
 pub use offshoot_state::folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use offshoot_state::mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
@@ -39,5 +40,4 @@ pub use status::{
     OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
     stdout_offset, written_paths,
 };
-pub use offshoot_state::error::fault_behind;
 pub use store::{Recovered, Store, object_in_reach};

@@ -92,7 +92,15 @@ fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: 
     crate::own_run::begin(state, &record, briefing.is_some());
     record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program))?;
     let options = Options { again: briefing.iter().flat_map(|briefing| briefing.again.clone()).collect(), ..options };
-    Ok(Prepared { arguments: record.bind_arguments(&program)?, record, program, options, briefing, ended: None, request: None })
+    Ok(Prepared {
+        arguments: record.bind_arguments(&program)?,
+        record,
+        program,
+        options,
+        briefing,
+        ended: None,
+        request: None,
+    })
 }
 
 /// After an error the state folder is as it was.

@@ -69,5 +69,7 @@ impl Treatment for Asking {
 }
 
 fn trouble(error: std::io::Error) -> Fault {
-    offshoot_storage::fault_behind(&error).unwrap_or(Fault::Trouble)(format!("cannot keep an approval in the run's state: {error}"))
+    offshoot_storage::fault_behind(&error).unwrap_or(Fault::Trouble)(format!(
+        "cannot keep an approval in the run's state: {error}"
+    ))
 }

@@ -1,7 +1,7 @@
 //! The failures that nothing caught. They rise with the last checkpoints of whatever they are in, so those of an
 //! attempt that was lost or rolled back are never reported.
 
-use crate::{FailedStep, FailureKind, Outcome, Status};
+use crate::{FailedStep, Outcome, Status};
 use offshoot_graph::Failure;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ impl Uncaught {
 
     pub fn first(&self) -> Option<&Failure> {
         self.listed.first()
+    }
+
+    pub fn listed(&self) -> &[Failure] {
+        &self.listed
     }
 
     pub fn is_none(&self) -> bool {
@@ -46,13 +50,10 @@ impl Uncaught {
                 false => Outcome::new(Status::Succeeded, "every output is acknowledged"),
             };
         };
-        let step = |it: &Failure| FailedStep { step: it.name.clone(), kind: FailureKind::Own, exit_code: it.exit_code };
         let mut outcome = Outcome {
-            kind: FailureKind::Own,
-            failures: self.listed.iter().map(step).collect(),
-            exit_code: first.exit_code,
+            failures: self.listed.iter().map(FailedStep::from).collect(),
             recurs: !self.unfinished,
-            ..Outcome::of(&first.name, Status::Failed, &first.message)
+            ..Outcome::of_failure(first)
         };
         if self.count > 1 {
             let lines = self.listed.iter().map(|failure| format!("\n  {}: {}", failure.name, failure.message));

@@ -89,12 +89,9 @@ impl Coordinator {
         self.outbox.act(Action::Event(event));
     }
 
-    /// Adds the failures that came before this end, and that nothing else would name.
-    pub(super) fn with_failed_steps(&mut self, mut outcome: crate::Outcome) -> crate::Outcome {
-        if let Some(step) = outcome.subgraph.clone().filter(|_| outcome.failures.is_empty()) {
-            outcome.failures.push(FailedStep { step, kind: outcome.kind, exit_code: outcome.exit_code });
-        }
-        for command in self.commands.values_mut().filter(|_| outcome.status != crate::Status::Succeeded) {
+    /// Those of the commands whose later steps are still running.
+    pub(super) fn add_failed_steps(&mut self, outcome: &mut crate::Outcome) {
+        for command in self.commands.values_mut() {
             if let Some(step) =
                 command.failed_step.take().filter(|_| outcome.message.len() < EXTENDED_MESSAGE_BYTES_MAX)
             {
@@ -103,7 +100,6 @@ impl Coordinator {
                 outcome.failures.push(FailedStep { step, kind: FailureKind::Own, exit_code: None });
             }
         }
-        outcome
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.

@@ -8,7 +8,7 @@ use crate::checkpoints::{Path, Territory};
 use crate::execution::Storing;
 use crate::plan::{Contents, PlanId, Step};
 use crate::wire::FromRoot;
-use crate::{Action, EngineId, JournalOrder, Outcome, Status, Time};
+use crate::{Action, EngineId, FailureKind, JournalOrder, Outcome, Status, Time};
 use offshoot_graph::Value;
 use offshoot_treatment::Fault;
 use std::collections::BTreeSet;
@@ -128,7 +128,7 @@ impl Coordinator {
     }
 
     fn fail_by(&mut self, outcome: Outcome, deadline: Time) {
-        let outcome = self.with_failed_steps(outcome);
+        let outcome = self.with_failures(outcome);
         self.note_if_standing(&outcome);
         self.failure = Some((outcome, deadline));
     }
@@ -181,13 +181,14 @@ impl Coordinator {
 
     fn end_now(&mut self, outcome: Outcome) {
         let outcome = self.failure.take().map_or(outcome, |(first, _)| first);
-        let outcome = self.with_failed_steps(outcome);
+        let outcome = self.with_failures(outcome);
         if matches!(self.stage, Stage::Main { .. }) {
             self.note_if_standing(&outcome);
         }
         let was_cancelled = self.saving.take().is_some_and(|saving| saving.was_cancelled);
-        if is_programs_own(&outcome) {
-            self.direct(Directive::CloseJobs);
+        self.announce_jobs();
+        if is_programs_own(&outcome) || matches!(outcome.kind, FailureKind::Own | FailureKind::Input) {
+            self.direct(Directive::CloseJobs(outcome.failures.iter().map(|it| it.step.clone()).collect()));
         }
         match &self.stage {
             Stage::Over | Stage::Stopping { .. } => {}

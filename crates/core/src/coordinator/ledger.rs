@@ -2,11 +2,11 @@
 
 use super::{Coordinator, Directive};
 use crate::checkpoints::{Checkpoint, CheckpointStore, End, Path, Pos, Staging, Update, digest_of, without_keys};
-use crate::execution::{Execution, Trimming};
+use crate::execution::{Execution, Jobs, Trimming};
 use crate::plan::{Contents, bodies};
 use crate::wire::journal::{Entry, decode, encode};
 use crate::wire::{Commit, FromRoot};
-use crate::{Ack, Action, JournalOrder, Outcome, Peer, Record, Status, Time};
+use crate::{Ack, Action, Event, JournalOrder, Outcome, Peer, Record, Status, Time};
 use std::collections::BTreeMap;
 
 /// Starting again from what is acknowledged settles a rare race. If it keeps being needed, something else is wrong.
@@ -26,15 +26,18 @@ pub(super) struct Ledger {
     restarts: u32,
     /// When a commit last had anything new.
     pub progressed_at: Time,
-}
-
-/// What failed is tried again, so nothing that saw the failure stands.
-fn forget_failures(checkpoints: &mut CheckpointStore) {
-    let saw_failure = |it: &Checkpoint| it.ins.iter().chain(&it.outs).any(|pos| pos.end == End::Failed);
-    checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
+    /// Jobs that have succeeded, by the commit after which no root would run them again.
+    unsaved_jobs: BTreeMap<u64, Vec<String>>,
 }
 
 impl Coordinator {
+    /// What failed is tried again, so nothing that saw the failure stands.
+    fn forget_failures(&mut self, checkpoints: &mut CheckpointStore) {
+        let saw_failure = |it: &Checkpoint| it.ins.iter().chain(&it.outs).any(|pos| pos.end == End::Failed);
+        checkpoints.remove(&[], |checkpoint, _| checkpoint.uncaught.unfinished || saw_failure(checkpoint));
+        self.failures.forget_unfinished();
+    }
+
     /// A digest of the names of all steps by their paths, as far as a fixed depth of recursion.
     fn layout(&self) -> u64 {
         let mut digests: BTreeMap<_, u64> = self.plans.keys().map(|&id| (id, 0)).collect();
@@ -73,6 +76,7 @@ impl Coordinator {
                             self.note_settled(end.offset * u64::from(checkpoints.settled(update.path()).is_none()));
                         }
                         self.once.forget_retired(&update);
+                        self.failures.follow(&update);
                         checkpoints.apply(update);
                     }
                     Entry::Orphans(lease) => self.orphans.journalled = lease,
@@ -86,7 +90,7 @@ impl Coordinator {
                     Entry::Spent(token) => self.dormancy.replay_spending(token),
                     Entry::Request(request) => {
                         self.ledger.request = request;
-                        forget_failures(&mut checkpoints);
+                        self.forget_failures(&mut checkpoints);
                     }
                     Entry::Claim(path) => self.once.started_before.insert(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
@@ -98,7 +102,7 @@ impl Coordinator {
         let request = self.settings.request.filter(|_| keeps_going);
         let is_another_request = std::mem::replace(&mut self.ledger.request, request) != request;
         if is_another_request || request.is_none() {
-            forget_failures(&mut checkpoints);
+            self.forget_failures(&mut checkpoints);
         }
         // This root has checked no staged data, so a sink that waits for its commit must start, and can't be stood in for.
         let hides_sink = |outer: &Checkpoint| outer.inner.iter().any(|(_, inner)| inner.sink == Some(Staging::OnRoot));
@@ -135,10 +139,16 @@ impl Coordinator {
 
     /// Journals the checkpoints that have reached the root, and rewrites the journal if that is due.
     pub fn journal_checkpoints(&mut self, execution: &mut Execution) {
+        let jobs = Jobs::take_unsaved(execution);
         let updates = execution.take_unjournalled();
         if !updates.is_empty() {
             self.append(updates);
             self.trim(execution);
+        }
+        if !jobs.is_empty() {
+            let id = self.outbox.new_id();
+            self.ledger.unsaved_jobs.insert(id, jobs);
+            self.journal(JournalOrder::Commit { id, record: Vec::new(), acks: Vec::new() });
         }
         // It must have grown to twice its size, and by as much as a stream does between checkpoints.
         let growth_min = self.ledger.compacted_bytes.max(self.settings.limits.checkpoint_every_bytes as usize);
@@ -154,6 +164,19 @@ impl Coordinator {
             (self.ledger.compacted_bytes, self.ledger.added_bytes) = (records.iter().map(Record::len).sum(), 0);
             self.outbox.act(Action::Journal(JournalOrder::Compact { records }));
         }
+    }
+
+    pub(super) fn announce_jobs_if_saved(&mut self, id: u64) {
+        for name in self.ledger.unsaved_jobs.remove(&id).unwrap_or_default() {
+            self.outbox.act(Action::Event(Event::JobFinished { name, failed_step: None }));
+        }
+    }
+
+    /// The run is ending, and waits for no such commit.
+    pub(super) fn announce_jobs(&mut self) {
+        Vec::from_iter(self.ledger.unsaved_jobs.keys().copied())
+            .into_iter()
+            .for_each(|id| self.announce_jobs_if_saved(id));
     }
 
     /// Whether the run reads `stdin()`, or has a `live` command.
@@ -206,6 +229,7 @@ impl Coordinator {
 
     fn append(&mut self, updates: Vec<Update>) {
         if !updates.is_empty() {
+            updates.iter().for_each(|update| self.failures.follow(update));
             self.journal(JournalOrder::Append { record: encode(updates.into_iter().map(Entry::Update)) });
         }
     }

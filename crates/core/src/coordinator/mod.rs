@@ -7,6 +7,7 @@ mod commands;
 mod copy_rate;
 mod dormancy;
 mod ending;
+mod failures;
 mod images;
 mod ledger;
 mod losses;
@@ -66,8 +67,8 @@ pub(crate) enum Directive {
     /// As [`FromRoot::SaveLastOutput`].
     SaveLastOutput,
     StopMain,
-    /// The program has failed, so tell of the jobs that had finished.
-    CloseJobs,
+    /// The program has failed at these steps, so tell of the jobs that had finished.
+    CloseJobs(Vec<String>),
     /// Those of an earlier root may still run.
     HoldCommands,
     LetCommandsStart,
@@ -115,6 +116,7 @@ pub(crate) struct Coordinator {
     failure: Option<(Outcome, Time)>,
     /// How `main` has failed, if that is for good.
     standing_failure: Option<Outcome>,
+    failures: failures::Failures,
     saving: Option<ending::Saving>,
     /// When the stage's time is up.
     deadline: Option<Time>,
@@ -184,6 +186,7 @@ impl Coordinator {
             orphans_until: None,
             failure: None,
             standing_failure: None,
+            failures: Default::default(),
             orphans: orphans::Orphans::new(run.succession),
             images: images::Images::default(),
             parking: parking::Parking::default(),
@@ -380,6 +383,7 @@ impl Coordinator {
     pub fn on_saved(&mut self, id: u64) {
         self.admit_if_saved(id);
         self.announce_if_spent(id);
+        self.announce_jobs_if_saved(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains(to.id))
         {

@@ -91,7 +91,7 @@ impl OnceCommands {
 }
 
 /// Whether `name` is `outer`, or that of something inside it.
-fn is_within(name: &str, outer: &str) -> bool {
+pub(super) fn is_within(name: &str, outer: &str) -> bool {
     name.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
 }
 

@@ -19,7 +19,7 @@ use crate::placement::Remnant;
 use crate::plan::Contents;
 use crate::streams::{Next, StreamId};
 use crate::wire::{Begun, ToRoot};
-use crate::{Action, CommandEnding, CommandOrder, Outcome, Status, Time};
+use crate::{Action, CommandEnding, CommandOrder, FailureKind, Outcome, Status, Time};
 use bytes::Bytes;
 use offshoot_fleet::Milestone;
 use offshoot_graph::{
@@ -831,7 +831,7 @@ impl Execution {
                     return self.finish_ports(id, end, Bytes::new(), Cut::new());
                 }
             }
-            return self.fail_command(id, "its input failed", None);
+            return self.fail_command(id, FailureKind::Input, "its input failed", None);
         }
         if self.command(id).on_failure == OnFailure::Catch {
             self.nodes[id].outs.clone().into_iter().for_each(|out| self.streams.roll_back(out, Pos::START));
@@ -1021,7 +1021,7 @@ impl Execution {
                 return self.claim(id);
             }
             CommandOutcome::Lost | CommandOutcome::Killed => return self.go_back(id, Going::ToReplay, |_| false),
-            CommandOutcome::Failed(why) => return self.fail_command(id, &why, None),
+            CommandOutcome::Failed(why) => return self.fail_command(id, FailureKind::Own, &why, None),
             CommandOutcome::OverLimit(why) => return self.check(id, Err(Fault::NoRoom(why))),
             CommandOutcome::OverMemory(_) if outgrowing::has_larger_size(self, id) => {
                 return outgrowing::report(self, id);
@@ -1048,7 +1048,7 @@ impl Execution {
         if self.command(id).retries > 0 {
             self.report_failures(id, 0);
         }
-        self.fail_command(id, &message, Some(code));
+        self.fail_command(id, FailureKind::Own, &message, Some(code));
     }
 
     fn produce_stamped(&mut self, id: NodeId, out: StreamId, pieces: Vec<Piece>) {
@@ -1065,7 +1065,7 @@ impl Execution {
         self.finish(id, End::Full, state, Cut::new());
     }
 
-    fn fail_command(&mut self, id: NodeId, message: &str, exit_code: Option<i64>) {
+    fn fail_command(&mut self, id: NodeId, kind: FailureKind, message: &str, exit_code: Option<i64>) {
         let is_once = self.nodes[id].step().contents.has(Contents::ONCE) && !self.nodes[id].step().restarts();
         let (name, run) = (self.node_name(id), self.command(id));
         let is_spent = is_once && run.has_started() && run.on_failure != OnFailure::Catch;
@@ -1082,7 +1082,7 @@ impl Execution {
         match self.command(id).on_failure {
             OnFailure::KeepGoing if !is_followed => self.fail_step(id, failure, true),
             OnFailure::EndRun | OnFailure::KeepGoing => {
-                self.fail_node(id, Outcome { exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
+                self.fail_node(id, Outcome { kind, exit_code, ..Outcome::of(&failure.name, Status::Failed, message) })
             }
             OnFailure::Catch => {
                 let failure = failure.with_log(&self.command(id).last_logged);

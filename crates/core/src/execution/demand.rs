@@ -76,7 +76,8 @@ impl Need {
 
 impl Execution {
     pub(super) fn hold(&mut self, id: NodeId, outcome: Outcome, in_stream: bool) {
-        let outcome = Outcome { recurs: self.fails_on_data_alone(id), ..outcome };
+        let recurs = self.fails_on_data_alone(id);
+        let outcome = Outcome { recurs, kind: if recurs { crate::FailureKind::Own } else { outcome.kind }, ..outcome };
         let is_needed = !in_stream && !self.nodes[id].plan.is_optional;
         // Any other step that fails has read none of its inputs.
         let has_read = matches!(self.nodes[id].state, State::Builtin(_)) && self.fails_on_data_alone(id);

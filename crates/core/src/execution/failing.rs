@@ -20,8 +20,8 @@ impl Execution {
     pub(super) fn fail_step(&mut self, id: NodeId, failure: Failure, unfinished: bool) {
         self.nodes[id].uncaught = Uncaught::new(failure, unfinished);
         self.skip(id, if unfinished { End::Failed } else { End::Refused });
-        if self.nodes[id].done && self.nodes[id].step().contents.has(Contents::KEEPS_GOING) {
-            // Its failure has been announced, so a root that dies now shouldn't take it along.
+        if self.nodes[id].done {
+            // The root is to know of it, however the run ends. And one that dies now shouldn't take it along.
             self.flush_at_once(id);
         }
     }

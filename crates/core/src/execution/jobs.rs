@@ -2,9 +2,12 @@
 //!
 //! A job has succeeded once none of its steps can run again, and its outputs are acknowledged. Being done isn't enough for
 //! that: a reader that is lost may still need what only another attempt can give.
+//!
+//! Jobs that share a hand-off, as those of a chain do, can run again together. So they succeed together, but when the program
+//! fails each is judged by its own steps.
 
-use super::node::Node;
-use super::{Execution, NodeId, Plans};
+use super::{Execution, NodeId, Parent, Plans};
+use crate::checkpoints::Checkpoint;
 use crate::plan::{Contents, PlanId, Step, bodies, reads};
 use crate::{Action, Event};
 use offshoot_graph::{CommandOption, Op};
@@ -24,6 +27,8 @@ struct Job {
 pub(crate) struct Jobs {
     /// Those that haven't succeeded.
     open: BTreeMap<String, Job>,
+    /// Those that have, though no commit says so.
+    unsaved: Vec<String>,
     has_news: bool,
 }
 
@@ -42,11 +47,25 @@ fn is_within(step: &str, job: &str) -> bool {
     step.strip_prefix(job).is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '[']))
 }
 
-/// Whether the node has come to its end, with no failure of its own or of an input.
-fn is_sound(node: &Node) -> bool {
-    node.checkpoints.last().is_some_and(|last| {
-        last.uncaught.is_none() && !last.ins.iter().chain(&last.outs).any(|pos| pos.end.is_failure())
-    })
+/// Whether the step has come to its end, with no failure of its own or of an input.
+fn is_sound(last: &Checkpoint) -> bool {
+    last.done && last.uncaught.is_none() && !last.ins.iter().chain(&last.outs).any(|pos| pos.end.is_failure())
+}
+
+/// For a step of the outermost frame that holds several jobs: whether those of its steps that are this job's have succeeded.
+fn has_inner_success(execution: &Execution, id: NodeId, job: &str) -> bool {
+    let node = &execution.nodes[id];
+    let Op::Scope { body, .. } = node.step().node.op else { return false };
+    let (plan, around) = (&execution.plans[&body], execution.body_path(id));
+    let holds_job = |step| {
+        steps_within(&execution.plans, step, |it| it.node.label.is_empty()).iter().any(|it| it.node.label == job)
+    };
+    let has_succeeded = |number: u64| {
+        let checkpoints = execution.checkpoints.checkpoints(&[&around[..], &[number]].concat());
+        checkpoints.last().is_some_and(|last| is_sound(last) && !last.holds_sink())
+    };
+    let mut own = (0..).zip(&plan.steps[..plan.standing]).filter(|(_, step)| holds_job(step));
+    node.step().node.label.is_empty() && own.all(|(number, _)| has_succeeded(number))
 }
 
 /// Whether its end is acknowledged. A node with no group has had its own sinks acknowledged before it is done.
@@ -94,7 +113,7 @@ impl Jobs {
             }
         }
         open.retain(|name, _| with_commands.contains(name));
-        Self { open, has_news: true }
+        Self { open, unsaved: Vec::new(), has_news: true }
     }
 
     /// A step of the outermost frame is done, or a commit of that frame has been answered.
@@ -104,22 +123,52 @@ impl Jobs {
 
     pub(super) fn review(execution: &mut Execution) {
         if std::mem::take(&mut execution.jobs.has_news) {
-            Self::announce(execution, false);
+            Self::announce(execution, None);
         }
     }
 
-    /// The program has failed. So nothing will run again, and nothing more is acknowledged.
-    pub fn close(execution: &mut Execution) {
-        Self::announce(execution, true);
+    /// On any engine: a step is done. The root hears of it at once if it may be a job's, inside a step of the outermost frame.
+    pub(super) fn report_if_inner(execution: &mut Execution, id: NodeId) {
+        let node = &execution.nodes[id];
+        let is_inner = match &execution.frames[node.frame].parent {
+            Parent::Guest(guest) => guest.place.name.is_empty(),
+            &Parent::Scope { node, .. } => {
+                execution.nodes[node].frame == execution.main && execution.nodes[node].step().node.label.is_empty()
+            }
+            _ => false,
+        };
+        if is_inner && node.plan.standing > 1 && !node.step().node.label.is_empty() {
+            execution.flush_at_once(id);
+        }
+    }
+
+    /// The jobs that are to be announced once all checkpoints so far are durable.
+    pub fn take_unsaved(execution: &mut Execution) -> Vec<String> {
+        Self::review(execution);
+        if !execution.jobs.unsaved.is_empty() {
+            execution.flush_checkpoints();
+        }
+        std::mem::take(&mut execution.jobs.unsaved)
+    }
+
+    /// The program has failed at these steps. So nothing will run again, and nothing more is acknowledged.
+    pub fn close(execution: &mut Execution, failed: &[String]) {
+        Self::announce(execution, Some(failed));
         execution.jobs = Self::default();
     }
 
-    fn announce(execution: &mut Execution, is_last: bool) {
+    fn announce(execution: &mut Execution, failed: Option<&[String]>) {
         let (mut open, mut events) = (std::mem::take(&mut execution.jobs.open), Vec::new());
+        let (mut unsaved, is_last) = (std::mem::take(&mut execution.jobs.unsaved), failed.is_some());
         let Some(frame) = execution.frames.get(execution.main) else { return };
         let rewindable = std::cell::LazyCell::new(|| rewindable(execution));
         open.retain(|name, job| {
             let nodes = || job.steps.iter().map(|&step| &execution.nodes[frame.nodes[step]]);
+            let is_blameless = failed.is_some_and(|failed| !failed.iter().any(|step| is_within(step, name)));
+            if is_blameless && job.steps.iter().all(|&step| has_inner_success(execution, frame.nodes[step], name)) {
+                unsaved.push(name.clone());
+                return false;
+            }
             if !nodes().all(|node| node.done) {
                 job.has_failed = false;
                 return true;
@@ -138,11 +187,23 @@ impl Jobs {
                     false => is_last && !node.checkpoints.last().is_some_and(|last| last.holds_sink()),
                 }
             };
-            let has_succeeded = nodes().all(is_sound) && job.steps.iter().all(is_final);
-            events.extend(has_succeeded.then(|| Event::JobFinished { name: name.clone(), failed_step: None }));
+            let has_succeeded = nodes().all(|node| node.checkpoints.last().is_some_and(|last| is_sound(last)))
+                && job.steps.iter().all(is_final);
+            match has_succeeded {
+                true if nodes()
+                    .any(|node| node.step().group.is_none() && node.step().contents.has(Contents::COMMAND)) =>
+                {
+                    unsaved.push(name.clone());
+                }
+                true => events.push(Event::JobFinished { name: name.clone(), failed_step: None }),
+                false => {}
+            }
             !has_succeeded
         });
-        execution.jobs.open = open;
+        if is_last {
+            events.extend(unsaved.drain(..).map(|name| Event::JobFinished { name, failed_step: None }));
+        }
+        (execution.jobs.open, execution.jobs.unsaved) = (open, unsaved);
         events.into_iter().for_each(|event| execution.outbox.act(Action::Event(event)));
     }
 }

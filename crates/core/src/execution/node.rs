@@ -255,7 +255,9 @@ impl Execution {
     pub(super) fn check(&mut self, id: NodeId, result: Result<(), Fault>) {
         match result {
             Ok(()) => {}
-            Err(fault @ (Fault::Failed(_) | Fault::Outage(_))) => self.hold(id, outcome(&self.node_name(id), fault), false),
+            Err(fault @ (Fault::Failed(_) | Fault::Outage(_))) => {
+                self.hold(id, outcome(&self.node_name(id), fault), false)
+            }
             Err(fault) => self.fail(outcome(&self.node_name(id), fault)),
         }
     }
@@ -522,6 +524,7 @@ impl Execution {
         if frame == self.main {
             self.jobs.note_news();
         }
+        super::Jobs::report_if_inner(self, id);
         self.frames[frame].unfinished -= 1;
         if self.frames[frame].unfinished == 0 {
             self.review(frame);

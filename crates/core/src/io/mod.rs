@@ -17,8 +17,8 @@ pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use outcome::{Comeback, FailedStep, FailureKind, MainEnding, Outcome, Parked};
 pub use report::{
-    Awaited, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, 
-    Part, Reply, Request, Status, Wait, Waited,
+    Awaited, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, Part, Reply, Request, Status,
+    Wait, Waited,
 };
 pub use settings::{Limits, Settings};
 pub use tapes::{InputStamp, Kept, LogPlace, LogTail, LoggedPiece, TapeNews, TapeOrder, TokenId};

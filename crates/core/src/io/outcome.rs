@@ -1,6 +1,7 @@
 //! How a run ended, and why. The words are only for people: whatever decides anything reads the other fields.
 
 use super::Status;
+use offshoot_graph::Failure;
 use offshoot_treatment::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,12 @@ pub struct FailedStep {
     pub exit_code: Option<i64>,
 }
 
+impl From<&Failure> for FailedStep {
+    fn from(failure: &Failure) -> Self {
+        Self { step: failure.name.clone(), kind: FailureKind::Own, exit_code: failure.exit_code }
+    }
+}
+
 /// How `main` has ended, as the journal keeps it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MainEnding {
@@ -121,6 +128,11 @@ impl Outcome {
     pub(crate) fn of(subgraph: &str, status: Status, message: &str) -> Self {
         let subgraph = if subgraph.is_empty() { "main" } else { subgraph };
         Self { subgraph: Some(subgraph.into()), ..Self::new(status, format!("{subgraph}: {message}")) }
+    }
+
+    pub(crate) fn of_failure(failure: &Failure) -> Self {
+        let outcome = Self::of(&failure.name, Status::Failed, &failure.message);
+        Self { kind: FailureKind::Own, exit_code: failure.exit_code, ..outcome }
     }
 
     /// The spool has reached its quota, or its disk's end.

@@ -218,8 +218,7 @@ impl Successor {
     ) -> Result<(Self, Record, T), Refused> {
         let (process, reception) = start_process(timeout)?;
         let _downloads = KeptDownloads::begin();
-        let record = within(timeout, || Record::require(state))
-            .inspect_err(|_| stop_waiting())?;
+        let record = within(timeout, || Record::require(state)).inspect_err(|_| stop_waiting())?;
         let accepted = accept(&record).inspect_err(|_| stop_waiting())?;
         make_local_folder(state)?;
         let presence = Presence::new(state, &process, &reception)?;
@@ -370,8 +369,7 @@ impl Root {
             let begun =
                 process.runtime().spawn_blocking(move || term.begin().map(|is_keeper| (!is_keeper).then_some(term)));
             let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));
-            let latecomer =
-                process.runtime().block_on(begun).expect("it doesn't panic").map_err(Error::of)?;
+            let latecomer = process.runtime().block_on(begun).expect("it doesn't panic").map_err(Error::of)?;
             let store = store.map_err(Error::of)?;
             // If its own term has ended instead, the root finds that out before it runs anything.
             latecomer.as_ref().map(Term::succeed).transpose().map_err(Error::of)?;

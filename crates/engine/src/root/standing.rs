@@ -38,7 +38,9 @@ impl Standing {
     /// gives the refusal.
     pub fn check(&self) -> Result<Option<Fault>, Fault> {
         let Some(place) = &self.place else { return Ok(None) };
-        let later = place.superseder().map_err(|error| fault_behind(&error).unwrap_or(Fault::Trouble)(place.unreadable(&error)))?;
+        let later = place
+            .superseder()
+            .map_err(|error| fault_behind(&error).unwrap_or(Fault::Trouble)(place.unreadable(&error)))?;
         let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(None) };
         drop(self.reception.ask(Request::CancelMain));
         Ok(Some(Fault::Trouble(self.superseded.get_or_init(|| message).clone())))

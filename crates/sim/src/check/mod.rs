@@ -25,7 +25,7 @@ pub use thrift::Effort;
 use crate::oracle::{self, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
 use crate::storage::Disk;
-use offshoot_core::{Limits, Outcome, Status};
+use offshoot_core::{FailedStep, FailureKind, Limits, Outcome, Status};
 use offshoot_graph::{CommandOption, GraphId, Op, Program, Shape, Type};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -206,21 +206,19 @@ pub fn ending(
 
 /// Such a run has finished everything that it can.
 pub fn is_refusal(outcome: &Outcome) -> bool {
-    outcome.status == Status::Failed && outcome.message.contains(crate::generate::REFUSAL)
+    let own = outcome.message.split(" had failed too").next().unwrap_or_default();
+    outcome.status == Status::Failed && outcome.kind != FailureKind::Input && own.contains(crate::generate::REFUSAL)
 }
 
 /// Such a run fails again if it is resumed.
 pub fn blames_once_command(outcome: &Outcome, scenario: &Scenario) -> bool {
     let names_one = |name: &String| {
         let labels: Vec<&str> = name.split('/').filter_map(|part| part.split('[').next()).collect();
-        leads_to_once_command(
-            &scenario.program,
-            scenario.program.main,
-            &labels,
-            outcome.message.ends_with("its input failed"),
-        )
+        leads_to_once_command(&scenario.program, scenario.program.main, &labels, outcome.kind == FailureKind::Input)
     };
-    outcome.status == Status::Failed && outcome.exit_code.is_none() && outcome.subgraph.as_ref().is_some_and(names_one)
+    let last_straw = outcome.failures.iter().find(|it| it.kind == outcome.kind && it.exit_code.is_none());
+    let is_at_fault = |it: &&FailedStep| it.kind == FailureKind::Input || outcome.subgraph.as_ref() == Some(&it.step);
+    outcome.status == Status::Failed && last_straw.filter(is_at_fault).is_some_and(|it| names_one(&it.step))
 }
 
 fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str], has_bad_input: bool) -> bool {

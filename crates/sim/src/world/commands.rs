@@ -143,6 +143,7 @@ impl World<'_> {
     fn record_start(&mut self, engine: EngineId, script: &Script) -> Checked {
         self.check_order(engine, script)?;
         self.check_clean_up(engine, script)?;
+        self.check_ending_stands(engine, &script.name)?;
         self.check_alone(engine, script)?;
         if let Some(losses) = &mut self.losses {
             losses.check_start(&script.name, engine)?;

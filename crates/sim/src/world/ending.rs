@@ -194,7 +194,8 @@ impl World<'_> {
         }
         let age = age + self.parking.waited;
         let is_foretold = self.record.foretold == Some(outcome.status);
-        if !is_foretold {
+        // The faults that explain it were those of an earlier root.
+        if !is_foretold && !outcome.is_recalled {
             check::ending(outcome, self.scenario, &self.weather, &self.record, &self.storage.lock(), age)?;
         }
         self.record.outcomes.push(outcome.clone());
@@ -214,6 +215,7 @@ impl World<'_> {
             // The user mends what ended the run, and resumes it. Strikes that are still to come stay.
             let Weather { strikes, ambushes, .. } = std::mem::take(&mut self.weather);
             self.weather = Weather { strikes, ambushes, ..Weather::calm() };
+            self.note_resume_by_hand();
             self.resume();
             return Ok(());
         }

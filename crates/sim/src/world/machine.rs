@@ -85,7 +85,7 @@ impl World<'_> {
     }
 
     fn setup(&self, id: EngineId) -> Setup {
-        let mut settings = self.settings();
+        let mut settings = Settings { request: self.present_request(), ..self.settings() };
         match self.scenario.plant {
             Some(Plant::LyingLimits) => {
                 settings.limits.buffer_bytes *= u64::from(LIE);
@@ -327,7 +327,7 @@ impl World<'_> {
                 let answer = offshoot_core::ImageAnswer { reference, is_provided: false };
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Image { name, answer }))
             }
-            Action::Event(event) => self.take_event(event),
+            Action::Event(event) => self.check_job_stands(&event).map(|()| self.take_event(event))?,
             Action::Log { id, .. } | Action::Attach { id, .. } | Action::MendLog { id, .. } => {
                 self.later(self.scenario.timing.disk, self.root, Task::Input(Input::Logged { id, place: None }))
             }

@@ -17,6 +17,7 @@ mod runner;
 mod scene;
 mod spool;
 mod stalls;
+mod standing;
 
 use crate::check::{Effort, Failure, Leases, Losses, Record};
 use crate::dice::Dice;
@@ -94,6 +95,7 @@ pub struct World<'a> {
     incarnation: u64,
     phase: Phase,
     era: Era,
+    standing: standing::Standing,
 
     /// The commands that a story keeps from exiting.
     lingering: BTreeSet<String>,
@@ -144,6 +146,7 @@ impl<'a> World<'a> {
             incarnation: 0,
             phase: Phase::Down,
             era: Era::default(),
+            standing: Default::default(),
             lingering: BTreeSet::new(),
             history: History::new(),
             once: BTreeSet::new(),

@@ -52,6 +52,7 @@ mod sifting;
 mod silences;
 mod staging;
 mod stale_verdicts;
+mod standing;
 mod start_order;
 mod stragglers;
 mod sweeps;

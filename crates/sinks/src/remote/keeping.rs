@@ -97,19 +97,16 @@ async fn download(object: Object, head: Head, path: PathBuf) -> Result<()> {
 pub fn claim(root: &SinkRoot, object: &str, make: impl FnOnce(&mut Claims, &Path) -> Result<()>) -> Result<()> {
     let kept = root.identities.lock().get(fact(object))?;
     let mut claims = root.claims.lock();
-    let (clash, kept) = match (make(&mut claims, Path::new(object)), kept) {
-        (Err(Fault::Failed(clash)), Some(kept)) => (clash, kept),
-        (claimed, _) => return claimed,
-    };
+    let mut claimed = make(&mut claims, Path::new(object));
+    let (Err(Fault::Failed(clash) | Fault::Outdated(clash)), Some(kept)) = (&mut claimed, kept) else { return claimed };
     let place = match (kept, copy_in_bucket(root, object)?) {
         (IN_VERSIONS, _) => "among the bucket's versions of it".into(),
         (IN_STATE, Some(copy)) => format!("as `{copy}`"),
         (IN_STATE, None) => format!("as `{}`", copy_on_disk(root, object).display()),
         (len, _) => format!("as `{}/{}`", &object[..len as usize], hidden_name(root.run_id, key_of(&object))),
     };
-    let clash = Fault::Failed(format!("{clash}. The object from before the run is kept {place}"));
-    claims.reword_late_clash(&clash);
-    Err(clash)
+    *clash += &format!(". The object from before the run is kept {place}");
+    claimed.inspect_err(|clash| claims.reword_late_clash(clash))
 }
 
 /// Fails if any root has read the object. A new root's claims have only what it has read itself.

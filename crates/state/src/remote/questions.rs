@@ -10,7 +10,6 @@ use crate::error::{Result, fail};
 use crate::misses::Miss;
 use crate::sink_state::SinkState;
 use futures::channel::oneshot;
-use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -3,10 +3,10 @@
 //! output, and a later one passes each stretch on only after it has been compared.
 
 use super::STREAMS;
+use crate::Outcome;
 use crate::checkpoints::{End, Pos, Update};
 use crate::execution::{Execution, NodeId};
 use crate::streams::StreamId;
-use crate::{Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::{CommandOutput, Node, Op};
 

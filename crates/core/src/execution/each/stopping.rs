@@ -11,7 +11,7 @@ use crate::execution::{Execution, NodeId, State};
 use crate::plan::Contents;
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::Need;
-use crate::{Outcome, Status};
+use crate::Outcome;
 use bytes::Bytes;
 use offshoot_graph::{Failure, OnFailure, Op, Piece, item};
 
@@ -175,8 +175,7 @@ impl Execution {
 
     fn end_run_for_item(&mut self, id: NodeId, failure: &Failure) {
         if self.search(id) == Some(OnFailure::EndRun) {
-            let outcome = Outcome::of(&failure.name, Status::Failed, &failure.message);
-            self.fail(Outcome { exit_code: failure.exit_code, ..outcome });
+            self.fail(Outcome::of_failure(failure));
         }
     }
 
