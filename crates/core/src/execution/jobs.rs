@@ -6,8 +6,8 @@
 //! Jobs that share a hand-off, as those of a chain do, can run again together. So they succeed together, but when the program
 //! fails each is judged by its own steps.
 
-use super::{Execution, NodeId, Parent, Plans};
-use crate::checkpoints::Checkpoint;
+use super::{Execution, NodeId, Parent, Plans, Producer};
+use crate::checkpoints::{Checkpoint, End};
 use crate::plan::{Contents, PlanId, Step, bodies, reads};
 use crate::{Action, Event};
 use offshoot_graph::{CommandOption, Op};
@@ -77,18 +77,23 @@ fn is_committed(execution: &Execution, id: NodeId) -> bool {
             || execution.accepted_progress(id) == u64::MAX)
 }
 
-/// The steps that a reader may yet have give a deterministic stream again.
+/// The steps that a reader may yet have give a stream again, under this root or a later one.
 fn rewindable(execution: &Execution) -> BTreeSet<NodeId> {
     let (frame, mut found) = (&execution.frames[execution.main], BTreeSet::new());
     let mut askers = Vec::from_iter(frame.nodes.iter().copied().filter(|&id| !is_committed(execution, id)));
     while let Some(asker) = askers.pop() {
         for wire in reads(&execution.nodes[asker].step().node) {
             let stream = frame.streams[wire as usize];
-            if !frame.plan.wires[wire as usize].nondeterministic
-                && execution.streams.whole(stream).is_none()
-                && let Some(&producer) = frame.nodes.iter().find(|&&id| execution.nodes[id].outs.contains(&stream))
-                && found.insert(producer)
-            {
+            let Producer::Node(producer) = execution.producers[stream] else { continue };
+            let node = &execution.nodes[producer];
+            // One that was cut short may be read further next time.
+            let is_kept = node
+                .outs
+                .iter()
+                .position(|&out| out == stream)
+                .zip(node.checkpoints.last())
+                .is_some_and(|(port, last)| last.ending(port).pieces.is_some() && last.outs[port].end == End::Full);
+            if !node.frozen && !is_kept && found.insert(producer) {
                 askers.push(producer);
             }
         }
@@ -101,8 +106,7 @@ impl Jobs {
         let (plan, mut open, mut with_commands) = (&plans[&outermost], BTreeMap::<_, Job>::new(), BTreeSet::new());
         let is_repeatable = |it: &&Step| matches!(&it.node.op, Op::Command(it) if it.has(CommandOption::Repeatable));
         for (number, step) in plan.steps[..plan.standing].iter().enumerate() {
-            let may_repeat = step.group.is_none()
-                && !step.node.outputs.is_empty()
+            let may_repeat = !step.node.outputs.is_empty()
                 && steps_within(plans, step, |it| it.contents.has(Contents::COMMAND)).iter().any(is_repeatable);
             let named = steps_within(plans, step, |it| it.node.label.is_empty());
             for inner in named.into_iter().filter(|it| !it.node.label.is_empty()) {

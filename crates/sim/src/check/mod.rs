@@ -25,7 +25,7 @@ pub use thrift::Effort;
 use crate::oracle::{self, History, Reference, Saved};
 use crate::scenario::{Scenario, Weather};
 use crate::storage::Disk;
-use offshoot_core::{FailedStep, FailureKind, Limits, Outcome, Status};
+use offshoot_core::{FailureKind, Limits, Outcome, Status};
 use offshoot_graph::{CommandOption, GraphId, Op, Program, Shape, Type};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -188,7 +188,7 @@ pub fn ending(
         Status::Failed if is_refusal(outcome) => true,
         Status::Failed if outcome.message.contains("makes no sense") => record.lie.is_some(),
         Status::Failed if blames_once_command(outcome, scenario) && !has_lost_too_many => {
-            let was_stored = outcome.subgraph.as_ref().is_some_and(|name| disk.has_stored(name));
+            let was_stored = last_straw(outcome).is_some_and(|name| disk.has_stored(name));
             !was_stored && (record.destruction || record.disk_failed || record.kept_going)
         }
         Status::Failed
@@ -216,9 +216,13 @@ pub fn blames_once_command(outcome: &Outcome, scenario: &Scenario) -> bool {
         let labels: Vec<&str> = name.split('/').filter_map(|part| part.split('[').next()).collect();
         leads_to_once_command(&scenario.program, scenario.program.main, &labels, outcome.kind == FailureKind::Input)
     };
-    let last_straw = outcome.failures.iter().find(|it| it.kind == outcome.kind && it.exit_code.is_none());
-    let is_at_fault = |it: &&FailedStep| it.kind == FailureKind::Input || outcome.subgraph.as_ref() == Some(&it.step);
-    outcome.status == Status::Failed && last_straw.filter(is_at_fault).is_some_and(|it| names_one(&it.step))
+    outcome.status == Status::Failed && last_straw(outcome).is_some_and(names_one)
+}
+
+/// The step that has ended the run, unless it did so by its status.
+fn last_straw(outcome: &Outcome) -> Option<&String> {
+    let reader = outcome.failures.iter().find(|it| it.kind == FailureKind::Input).map(|it| &it.step);
+    reader.or(outcome.subgraph.as_ref().filter(|_| outcome.exit_code.is_none()))
 }
 
 fn leads_to_once_command(program: &Program, graph: GraphId, labels: &[&str], has_bad_input: bool) -> bool {

@@ -4,7 +4,7 @@ use super::{Checked, World};
 use crate::check::{Check, Failure};
 use crate::generate::CLEAN_UP;
 use offshoot_core::{EngineId, Event, Status};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Standing {
@@ -12,7 +12,8 @@ pub struct Standing {
     resumes: u64,
     /// The status that `finally` has been given since.
     told: Option<String>,
-    sound_jobs: BTreeSet<String>,
+    /// Each with the root that first said so.
+    sound_jobs: BTreeMap<String, EngineId>,
 }
 
 impl World<'_> {
@@ -45,10 +46,14 @@ impl World<'_> {
         match event {
             // Those of `finally` run again, and may have any name.
             _ if self.scenario.cleans_up || self.record.lie.is_some() => {}
-            Event::JobFinished { name, failed_step: None } => _ = self.standing.sound_jobs.insert(name.clone()),
-            Event::CommandStarted { name, .. } => {
+            Event::JobFinished { name, failed_step: None } => {
+                _ = self.standing.sound_jobs.entry(name.clone()).or_insert(self.root)
+            }
+            Event::CommandStarted { name, engine, .. } => {
                 let ends = name.match_indices(['/', '[']).map(|(end, _)| end).chain([name.len()]);
-                let is_over = ends.into_iter().any(|end| self.standing.sound_jobs.contains(&name[..end]));
+                let teller = ends.into_iter().find_map(|end| self.standing.sound_jobs.get(&name[..end]));
+                // Another engine may start a command that nothing needs, before it hears so.
+                let is_over = teller.is_some_and(|&teller| teller != self.root || *engine == self.root);
                 return Failure::unless(!is_over, Check::Events, "a job ran again after its success", name);
             }
             _ => {}

@@ -87,7 +87,7 @@ fn a_live_reader_is_not_blamed_for_the_failure_of_its_input() {
     for (failing, start) in failing {
         let program = format!(
             r#"{failing}
-            let server = bad | exec(["server", "once=1"], live: true) on engine() | append("served")"#
+            let server = bad | exec(["server", "prelude=9", "once=1"], live: true) on engine() | append("served")"#
         );
         story(&program).tell(|run| {
             run.keep_running("bad");
@@ -104,7 +104,8 @@ fn a_live_reader_is_not_blamed_for_the_failure_of_its_input() {
 }
 
 fn chain(last: &str) -> String {
-    let link = |n: u32, script| format!("let n{n} = exec([\"c{n}_{{n{}}}\", {script}]) on one | count()\n", n - 1);
+    let link =
+        |n: u32, script| format!("let n{n} = exec([\"c{n}\", {script}], after: [n{}]) on one | count()\n", n - 1);
     let links = String::from_iter((1..=5).map(|n| link(n, if n == 4 { last } else { r#""differs_from=0""# })));
     format!("let one = pool(size: 1)\nlet n0 = range(0) | count()\n{links}")
 }
@@ -124,8 +125,8 @@ fn the_jobs_of_a_chain_are_judged_by_their_own_steps() {
 fn they_are_also_when_a_job_outside_the_chain_fails() {
     story(&format!(r#"{} let other = exec(["other", "failures=1"])"#, chain(r#""differs_from=0""#))).tell(|run| {
         run.keep_running("other");
-        run.keep_running("c4_0");
-        run.until(|run| run.running("c4_0") == 1);
+        run.keep_running("c4");
+        run.until(|run| run.running("c4") == 1);
         run.wait_ms(20);
         run.let_exit("other");
         run.until(|run| !green_jobs(run).is_empty() || !run.outcomes().is_empty());

@@ -4,6 +4,7 @@
 //! that no reader has come to. With `stop_early` the failures are the last output, and an item is joined only once it has
 //! succeeded or is needed, so it is always known whether its failure counts.
 
+use crate::Outcome;
 use crate::checkpoints::{Checkpoint, Cut, End, Uncaught};
 use crate::execution::demand::Trace;
 use crate::execution::recovery::Going;
@@ -11,7 +12,6 @@ use crate::execution::{Execution, NodeId, State};
 use crate::plan::Contents;
 use crate::streams::{ReaderId, StreamId};
 use crate::wire::Need;
-use crate::Outcome;
 use bytes::Bytes;
 use offshoot_graph::{Failure, OnFailure, Op, Piece, item};
 
