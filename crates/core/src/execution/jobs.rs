@@ -6,7 +6,7 @@
 //! Jobs that share a hand-off, as those of a chain do, can run again together. So they succeed together, but when the program
 //! fails each is judged by its own steps.
 
-use super::{Execution, NodeId, Parent, Plans, Producer};
+use super::{Execution, NodeId, Parent, Plans};
 use crate::checkpoints::{Checkpoint, End};
 use crate::plan::{Contents, PlanId, Step, bodies, reads};
 use crate::{Action, Event};
@@ -84,8 +84,8 @@ fn rewindable(execution: &Execution) -> BTreeSet<NodeId> {
     while let Some(asker) = askers.pop() {
         for wire in reads(&execution.nodes[asker].step().node) {
             let stream = frame.streams[wire as usize];
-            let Producer::Node(producer) = execution.producers[stream] else { continue };
-            let node = &execution.nodes[producer];
+            let producer = frame.nodes.iter().find(|&&id| execution.nodes[id].outs.contains(&stream));
+            let Some((producer, node)) = producer.map(|&id| (id, &execution.nodes[id])) else { continue };
             // One that was cut short may be read further next time.
             let is_kept = node
                 .outs

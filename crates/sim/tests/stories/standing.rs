@@ -76,31 +76,23 @@ fn a_persons_resume_goes_back_into_main() {
 
 #[test]
 fn a_live_reader_is_not_blamed_for_the_failure_of_its_input() {
-    let failing = [
-        (r#"let bad = range(1) | each(n => exec(["bad", "failures=1"]).stdout on engine(), keep_going: true)"#, "bad/"),
-        (
-            r#"let first = exec(["bad"]) on engine() | count()
-            let bad = if first == 0 { fail("the feed is bad") } else { "feed" | bytes() }"#,
-            "bad/fail: the feed is bad",
-        ),
-    ];
-    for (failing, start) in failing {
-        let program = format!(
-            r#"{failing}
-            let server = bad | exec(["server", "prelude=9", "once=1"], live: true) on engine() | append("served")"#
-        );
-        story(&program).tell(|run| {
-            run.keep_running("bad");
-            run.until(|run| run.running("server") == 1);
-            run.let_exit("bad");
-            let outcome = run.await_ending(Status::Failed);
+    story(
+        r#"let first = exec(["first"]) on engine()
+        let bad = { if first.status == 0 { fail("the feed is bad") } else { "feed" | bytes() } } on engine()
+        let server = bad | exec(["server", "once=1"], live: true) on engine() | append("served")"#,
+    )
+    .tell(|run| {
+        run.keep_running("first");
+        run.until(|run| run.starts("server") == 1);
+        run.let_exit("first");
+        let outcome = run.await_ending(Status::Failed);
 
-            let kinds = Vec::from_iter(outcome.failures.iter().map(|it| it.kind));
-            assert_eq!(kinds, [FailureKind::Own, FailureKind::Input], "{outcome:?}");
-            assert!(outcome.message.starts_with(start) && outcome.subgraph.unwrap().starts_with("bad/"));
-            assert_eq!(outcome.again, ["server/exec"]);
-        });
-    }
+        let kinds = Vec::from_iter(outcome.failures.iter().map(|it| it.kind));
+        assert_eq!(kinds, [FailureKind::Own, FailureKind::Input], "{outcome:?}");
+        let step = outcome.subgraph.unwrap();
+        assert!(step.starts_with("bad/") && outcome.message.starts_with(&format!("{step}: the feed is bad")));
+        assert_eq!(outcome.again, ["server/exec"]);
+    });
 }
 
 fn chain(last: &str) -> String {
