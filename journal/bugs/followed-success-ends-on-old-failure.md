@@ -1,14 +1,11 @@
 # followed-success-ends-on-old-failure
 
-Status: open
-Part: 3
-Summary: For a run that failed, was resumed and succeeded, `submit --run` prints "The run ended as `failed`" and no word of the success. Its exit code and download are right.
+Status: fixed
+Class: A
+Group: 2
 
 - **Found by** a model.
-- **How it showed.** As in the summary.
-- **Cause.** It prints the whole of the run's `stderr`, which has every root's ending, and a success adds no line
-  (`wait` in crates/cli/src/commands/submit.rs).
-- **Tried.** Nothing yet.
-- **A fix to try.** With `--run`, end by saying that the run has succeeded.
-- **Test.** None yet.
-- **Cost.** None.
+- **How it showed.** For a run that had failed, been resumed and succeeded, the last line of `submit --run` was "The run ended as `failed`".
+- **Cause.** It prints the run's whole `stderr`, which has every root's ending, and a success adds no line.
+- **Fix.** When it follows a run that it hasn't just submitted, it ends by saying that the run has succeeded.
+- **Test.** The case of this name.

@@ -1,14 +1,11 @@
 # live-input-failure-hides-fail
 
-Status: open
-Part: 3
-Summary: The input of a `live` command outside any `try` ends in a `fail("why")`. The run fails, but says only "its input failed".
+Status: fixed
+Class: C
+Group: 2
 
-- **Found by** a model, reading its own fix.
-- **How it showed.** The input of a `live` command outside any `try` ends in a `fail("why")`. The run fails, but says only "its
-  input failed".
-- **Promise.** FAIL-1.
-- **Likely cause.** `skip_command` (crates/core/src/execution/command.rs) ends the run at once, and a stream's end carries no
-  text.
-- **Tried.** Nothing yet.
-- **Test.** `checks/open-bugs/tests/live-input-failure-hides-fail`, which is expected to fail.
+- **Found by** a model.
+- **How it showed.** The input of a `live` command ended in a `fail("why")`. The run said only "its input failed".
+- **Cause.** Failures that don't end the run at once were listed only if `main` came to its own end.
+- **Fix.** The root follows them in the checkpoints that reach it, and adds them to any ending. A step whose input has failed isn't the one at fault.
+- **Test.** The case of this name, and `a_live_reader_is_not_blamed_for_the_failure_of_its_input` in crates/sim/tests/stories/standing.rs.

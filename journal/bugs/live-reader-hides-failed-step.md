@@ -1,15 +1,11 @@
 # live-reader-hides-failed-step
 
-Status: open
-Part: 3
-Summary: With --keep-going, a command that feeds a `live` one fails. The run's message blames the `live` command, and names neither the step that failed nor its status.
+Status: fixed
+Class: C
+Group: 2
 
 - **Found by** a model.
-- **How it showed.** With --keep-going, a command that feeds a `live` one fails. The run's message blames the `live` command,
-  and names neither the step that failed nor its status.
-- **Likely cause.** crates/core/src/execution/command.rs:772-780 ends the run at once under the `live` command's name,
-  without the failures that were kept for the end.
-- **Elsewhere.** `fail(...)`, or an `each` with `keep_going`, before a `live` command.
-- **Tried.** Nothing yet.
-- **A fix to try.** add the failures so far to the message of any ending, and give the first as the step at fault.
-- **Test.** `checks/open-bugs/tests/live-reader-hides-failed-step`, which is expected to fail.
+- **How it showed.** With `--keep-going`, a command that fed a `live` one failed. The run's message blamed the `live` command.
+- **Cause.** Failures that don't end the run at once were listed only if `main` came to its own end.
+- **Fix.** The root follows them in the checkpoints that reach it, and adds them to any ending. A step whose input has failed isn't the one at fault.
+- **Test.** The case of this name, and `a_live_reader_is_not_blamed_for_the_failure_of_its_input` in crates/sim/tests/stories/standing.rs.

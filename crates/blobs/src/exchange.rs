@@ -9,7 +9,7 @@ use crate::listing::{Listing, Page};
 use crate::receipts::Receipts;
 use crate::{Hash, Store, damaged, store};
 use bytes::Bytes;
-use offshoot_graph::objects::{Check, ObjectRange, ReadError};
+use offshoot_graph::objects::{Changed, Check, ObjectRange, ReadError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -63,6 +63,8 @@ pub enum Reply {
     Provider(Option<Member>),
     NotYet,
     Refused(String),
+    /// The same for a file that isn't what the run first read.
+    Changed(String),
 }
 
 impl Request {
@@ -209,6 +211,7 @@ impl Exchange {
 
     pub(crate) fn ask_root(&self, snapshot: u64, wish: Wish, is_wanted: &dyn Fn() -> bool) -> io::Result<Reply> {
         match is_wanted().then(|| self.ask(self.root, &Request { snapshot, wish }, is_wanted)).flatten() {
+            Some(Reply::Changed(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, Changed(why))),
             Some(Reply::Refused(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, why)),
             reply => reply.ok_or(io::ErrorKind::TimedOut.into()),
         }
@@ -232,7 +235,9 @@ impl Exchange {
 
     /// It blocks.
     pub fn answer(&self, request: Request) -> Reply {
-        self.try_to_answer(request).unwrap_or_else(|error| Reply::Refused(error.to_string()))
+        let refuse =
+            |error| (if Changed::is_behind(&error) { Reply::Changed } else { Reply::Refused })(error.to_string());
+        self.try_to_answer(request).unwrap_or_else(refuse)
     }
 
     fn try_to_answer(&self, Request { snapshot, wish }: Request) -> io::Result<Reply> {
@@ -320,12 +325,15 @@ fn read_chunks(
 ) -> io::Result<Reply> {
     reply_with(map_chunks(listing, numbers, |entry, _| {
         let path = entry.place_in(tree);
-        Err(io::Error::other(match entry.read_from(&path, receipts) {
-            Ok(Some(bytes)) => return Ok(bytes),
+        match entry.read_from(&path, receipts) {
+            Ok(Some(bytes)) => Ok(bytes),
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                format!("can't read `{}`: {error}", path.display())
+                Err(io::Error::other(format!("can't read `{}`: {error}", path.display())))
             }
-            _ => format!("`{}` has changed since the run first read it. Start a new run", path.display()),
-        }))
+            _ => {
+                let why = format!("`{}` has changed since the run first read it. Start a new run", path.display());
+                Err(io::Error::other(Changed(why)))
+            }
+        }
     }))
 }

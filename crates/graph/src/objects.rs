@@ -39,6 +39,24 @@ pub enum ReadError {
 
 /// Takes the next part from the front of some records, which may be cut anywhere. `None` once they are used up.
 pub type BodyParser = Box<dyn FnMut(&mut Bytes) -> Result<Option<BodyPart>, String> + Send>;
+/// A source isn't what the run first read. It is the cause of an [`std::io::Error`].
+#[derive(Debug)]
+pub struct Changed(pub String);
+
+impl Changed {
+    pub fn is_behind(error: &std::io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl std::fmt::Display for Changed {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Changed {}
+
 pub type ObjectRead = Pin<Box<dyn Future<Output = Result<Bytes, ReadError>> + Send>>;
 
 pub type CheckSought = Pin<Box<dyn Future<Output = Result<Option<Box<dyn Check>>, ReadError>> + Send>>;

@@ -5,7 +5,7 @@ use crate::following::{Asker, Follower};
 use crate::listing::{Listing, Page, decode_page};
 use crate::{Hash, damaged, shortened};
 use bytes::Bytes;
-use offshoot_graph::objects::{ObjectRange, ReadError};
+use offshoot_graph::objects::{Changed, ObjectRange, ReadError};
 use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
@@ -99,6 +99,9 @@ fn read_objects(asker: Asker, places: &[ObjectRange]) -> io::Result<impl Iterato
     Ok(wholes.flat_map(|(run, mut whole)| run.iter().map(move |place| whole.split_to(place.size() as usize))))
 }
 
-pub fn refusal((ReadError::Changed(why) | ReadError::Failed(why)): ReadError) -> io::Error {
-    io::Error::new(io::ErrorKind::Interrupted, why)
+pub fn refusal(error: ReadError) -> io::Error {
+    match error {
+        ReadError::Changed(why) => io::Error::new(io::ErrorKind::Interrupted, Changed(why)),
+        ReadError::Failed(why) => io::Error::new(io::ErrorKind::Interrupted, why),
+    }
 }

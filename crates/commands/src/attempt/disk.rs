@@ -4,7 +4,9 @@ use super::folder::Folder;
 use super::spare_folders::LOOK_LASTS;
 use super::{Attempt, Step, failure};
 use offshoot_filetree::Glob;
-use offshoot_graph::CommandOutcome::{Failed, Killed, Lost, OverLimit, OverMemory, OverRequest, Rejected, Trouble};
+use offshoot_graph::CommandOutcome::{
+    Failed, Killed, Lost, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
+};
 use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
@@ -57,11 +59,16 @@ impl Attempt {
     /// Gives the disk's trouble in place of any result but status 0, if there has been some. No result stands
     /// if the command has passed its `disk`.
     pub(super) async fn blame_disk(&self, folder: &Folder, result: Step<i64>) -> Step<i64> {
-        if !matches!(result, Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_))) {
+        if !matches!(
+            result,
+            Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outdated(_))
+        ) {
             self.check_disk_use(result == Ok(0)).await?;
         }
         let how = match &result {
-            Ok(0) | Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_)) => return result,
+            Ok(0) | Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outdated(_)) => {
+                return result;
+            }
             Ok(status) | Err(Rejected(status)) => format!("status {status}"),
             Err(Failed(why)) => why.clone(),
             Err(_) => "timeout".into(),

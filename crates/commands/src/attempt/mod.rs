@@ -316,8 +316,10 @@ impl Attempt {
             Box::pin(self.return_files()).await;
         }
         let mut outcome = result.map_or_else(|outcome| outcome, CommandOutcome::Accepted);
-        if let CommandOutcome::Failed(why) | CommandOutcome::OverLimit(why) | CommandOutcome::Trouble(why) =
-            &mut outcome
+        if let CommandOutcome::Failed(why)
+        | CommandOutcome::OverLimit(why)
+        | CommandOutcome::Trouble(why)
+        | CommandOutcome::Outdated(why) = &mut outcome
         {
             *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
         }
@@ -415,7 +417,8 @@ impl Attempt {
                 | CommandOutcome::OverLimit(_)
                 | CommandOutcome::OverMemory(_)
                 | CommandOutcome::OverRequest(_)
-                | CommandOutcome::Trouble(_),
+                | CommandOutcome::Trouble(_)
+                | CommandOutcome::Outdated(_),
             ) => result,
             _ => emitted.flatten().and(result),
         };

@@ -168,6 +168,9 @@ impl Tree {
 fn blame(error: io::Error) -> CommandOutcome {
     const CONTEXT: &str = "its files could not be laid out";
     match error.kind() {
+        _ if offshoot_graph::objects::Changed::is_behind(&error) => {
+            CommandOutcome::Outdated(format!("{CONTEXT}: {error}"))
+        }
         // A guard that failed has removed them, or a cleaner of temporary files. Or the root is out of reach.
         ErrorKind::NotFound | ErrorKind::TimedOut => CommandOutcome::Lost,
         ErrorKind::Interrupted | ErrorKind::InvalidData => trouble(CONTEXT, error),

@@ -451,7 +451,8 @@ impl Execution {
             | CommandOutcome::OverLimit(why)
             | CommandOutcome::OverMemory(why)
             | CommandOutcome::OverRequest(why)
-            | CommandOutcome::Trouble(why) => Some(why.clone()),
+            | CommandOutcome::Trouble(why)
+            | CommandOutcome::Outdated(why) => Some(why.clone()),
             _ => None,
         };
         let (outcome, exit_code) = match *outcome {
@@ -465,7 +466,8 @@ impl Execution {
             | CommandOutcome::OverLimit(_)
             | CommandOutcome::OverMemory(_)
             | CommandOutcome::OverRequest(_)
-            | CommandOutcome::Trouble(_) => (CommandEnding::Failed, None),
+            | CommandOutcome::Trouble(_)
+            | CommandOutcome::Outdated(_) => (CommandEnding::Failed, None),
         };
         if std::mem::take(&mut run.is_announced) {
             let is_success = outcome == CommandEnding::Succeeded && exit_code == Some(0);
@@ -1033,6 +1035,7 @@ impl Execution {
                 });
             }
             CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),
+            CommandOutcome::Outdated(why) => return self.check(id, Err(Fault::Outdated(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
             CommandOutcome::TimedOut(code) => (code, TIMED_OUT.into()),
         };

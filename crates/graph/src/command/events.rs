@@ -90,6 +90,8 @@ pub enum CommandOutcome {
     OverLimit(String),
     /// Nor is this: the engine's disk or guard failed.
     Trouble(String),
+    /// Nor this: a source isn't what the run first read.
+    Outdated(String),
     /// The guard killed it because the engine's lease ran out. This is no fault of the command.
     Lost,
     /// Its own process died of a SIGKILL that the guard didn't send. The system doesn't tell who did.

@@ -159,7 +159,7 @@ impl Reader {
         let (attempt, losses) = (&self.attempt, self.earlier_losses + 1);
         self.fetcher.losses.fetch_max(losses, Relaxed);
         let outcome = match error {
-            ReadError::Changed(why) => CommandOutcome::Trouble(why),
+            ReadError::Changed(why) => CommandOutcome::Outdated(why),
             ReadError::Failed(why) if losses >= LOSSES_MAX => {
                 CommandOutcome::Trouble(format!("{losses} attempts in a row could not read a mounted file: {why}"))
             }
