@@ -3,6 +3,9 @@
 #[cfg(target_os = "linux")]
 mod gitea;
 mod mock;
+mod rights;
+mod starts;
+mod statuses;
 
 use crate::replicas::with_shared;
 use crate::shared_state::lose;
