@@ -2,16 +2,56 @@
 //!
 //! Those files stay with the root that got them, and have the commands' arguments and inputs. The key is only in the store, so
 //! a success on any machine makes all of them unreadable.
+//!
+//! A command's failure is told only once its files are saved, so that must not wait for the store. They are encrypted with a key
+//! of the root's own, and only that with the store's.
 
 use crate::folder::note_url;
 use crate::secret_history::{Key, cipher};
 use aws_lc_rs::aead::{Aad, NONCE_LEN, Nonce};
 use offshoot_s3::notes;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
 
 #[derive(Clone)]
 pub struct FailureKey(Key);
+
+/// A root's own key. Dropping it waits for the store.
+pub struct OwnKey {
+    pub key: FailureKey,
+    /// Takes the files that it is to be written to.
+    writer: Option<(mpsc::Sender<File>, JoinHandle<()>)>,
+}
+
+impl OwnKey {
+    pub fn new(url: String) -> io::Result<Self> {
+        let (key, (sender, files)) = (FailureKey::random()?, mpsc::channel::<File>());
+        let (own, mut encrypted) = (key.0, None);
+        let write = move |mut file: File| {
+            encrypted = encrypted.take().or_else(|| FailureKey::read_or_make(&url).ok()?.encrypt(own.into()).ok());
+            _ = file.write_all(encrypted.as_deref().unwrap_or_default());
+        };
+        let thread = std::thread::Builder::new().spawn(move || files.into_iter().for_each(write))?;
+        Ok(Self { key, writer: Some((sender, thread)) })
+    }
+
+    /// It is written there, encrypted, when the store has answered.
+    pub fn save_in(&self, file: File) {
+        _ = self.writer.as_ref().expect("it hasn't been dropped").0.send(file);
+    }
+}
+
+impl Drop for OwnKey {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.writer.take() {
+            drop(sender);
+            _ = thread.join();
+        }
+    }
+}
 
 /// Every call that takes a URL blocks.
 impl FailureKey {
@@ -20,11 +60,21 @@ impl FailureKey {
         note_url(state, "failures.key")
     }
 
-    pub fn read_or_make(url: &str) -> io::Result<Self> {
+    fn random() -> io::Result<Self> {
         let mut key = Key::default();
         aws_lc_rs::rand::fill(&mut key).map_err(|_| io::Error::other("there are no random bytes"))?;
-        notes::write_if_new(url, key.into()).map_err(io::Error::other)?;
+        Ok(Self(key))
+    }
+
+    fn read_or_make(url: &str) -> io::Result<Self> {
+        notes::write_if_new(url, Self::random()?.0.into()).map_err(io::Error::other)?;
         Self::read(url)
+    }
+
+    /// For what [`OwnKey::save_in`] has written.
+    pub fn decrypt_key(&self, saved: &mut [u8]) -> io::Result<Self> {
+        let key = self.decrypt(saved)?.try_into().map(Self);
+        key.map_err(|_| io::Error::other("the store was out of reach when it was saved"))
     }
 
     pub fn read(url: &str) -> io::Result<Self> {

@@ -130,7 +130,7 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         // The library goes by the status alone.
         head.status = StatusCode::BAD_REQUEST;
     }
-    code.into_iter().for_each(|code| _ = head.extensions.insert(Code(code.into())));
+    head.extensions.insert(Code(code.unwrap_or_default().into()));
     Ok(Response::from_parts(head, reason.into()))
 }
 

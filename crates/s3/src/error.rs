@@ -9,7 +9,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub kind: ErrorKind,
     pub message: String,
-    /// The store's own word for its refusal.
+    /// The store's own word for its refusal. It is empty if that has none, as after a `HEAD`.
     pub code: Option<String>,
     /// The request was given up, and might succeed later.
     pub is_outage: bool,

@@ -217,7 +217,7 @@ impl HttpService for Connector {
         let keep_code = |answer: Response<Bytes>| match answer.status() {
             StatusCode::CONFLICT | StatusCode::PRECONDITION_FAILED => Ok(answer),
             StatusCode::NOT_FOUND if is_replacement => Ok(answer),
-            status if is_for_store && status.is_client_error() => Err(refusal(&answer)),
+            status if is_for_store && status.as_u16() >= 400 => Err(refusal(&answer)),
             _ => Ok(answer),
         };
         let answer = exchange(request, &self.0, body.content_length() as u64, in_pieces, || {}).await;

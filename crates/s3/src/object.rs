@@ -134,7 +134,7 @@ impl Object {
     /// If that one is granted, its answer serves.
     pub async fn head_or_reason(&self) -> Result<Option<Head>> {
         match self.head().await {
-            Err(error) if error.code.is_none() && !error.is_outage => Ok(Some(self.read_range(0..1, None).await?.0)),
+            Err(error) if error.has_code("") => Ok(Some(self.read_range(0..1, None).await?.0)),
             head => head,
         }
     }

@@ -47,7 +47,7 @@
  *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number,
  *       failed_step?: string, tests?: Tests }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
- *   | { event: "run_finished", status: string, subgraph?: string }
+ *   | { event: "run_finished", status: string, subgraph?: string, again?: string[] }
  * )} RunEvent
  */
 

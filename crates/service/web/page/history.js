@@ -56,6 +56,8 @@ export class History {
   /** When the first root began, if the events still say so. @type {number | undefined} */
   began;
   lastTime = 0;
+  /** The commands that the last root to end has asked about. @type {string[]} */
+  again = [];
   /** Of the present root. @type {Map<number, Life>} */
   #lives = new Map();
   /** The attempt that started last under each name. @type {Map<string, Attempt>} */
@@ -143,6 +145,7 @@ export class History {
     const commands = lives.flatMap((life) => life.commands);
     for (const command of commands) conclude(command, event.time, "stopped");
     end(root, event.time);
+    this.again = event.again ?? [];
     if (event.status !== "no_engine") this.requests.clear();
     if (event.status === "succeeded") return;
     root.outcome = event.status;

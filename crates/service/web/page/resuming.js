@@ -5,12 +5,11 @@ import { ask, html } from "./dom.js";
 
 /**
  * The `once` commands that began and didn't succeed, and any others that the run's last root asked about.
- * @param {Step[]} steps @param {string | null} message
+ * @param {Step[]} steps @param {string[]} named
  */
-export function spentCommands(steps, message) {
+export function spentCommands(steps, named) {
   const isSpent = (/** @type {Step} */ { attempts }) =>
     attempts.at(-1)?.once && attempts.at(-1)?.outcome !== "succeeded";
-  const named = [...(message ?? "").matchAll(/--again '(.*?)'(?= --again '|`)/g)].map(([, name]) => name);
   return [...new Set([...steps.filter(isSpent).map(({ name }) => name), ...named])];
 }
 

@@ -144,10 +144,8 @@ class RunView {
 
   async confirmAndResume() {
     if (!(await this.approvals.confirmResume())) return;
-    /** @type {Run} */
-    const { message } = await call(this.path, this.signal);
     await this.readEvents();
-    const spent = spentCommands(inOrder(this.history.commands, false), message);
+    const spent = spentCommands(inOrder(this.history.commands, false), this.history.again);
     const again = spent.length ? await askToRunAgain(spent) : [];
     if (!again) return;
     this.isCancelUnconfirmed = false;

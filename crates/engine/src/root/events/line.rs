@@ -135,6 +135,10 @@ pub enum Line {
         subgraph: Option<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
         exit_code: Option<i64>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        failures: Vec<offshoot_core::FailedStep>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        again: Vec<String>,
     },
 }
 
@@ -198,7 +202,8 @@ impl From<Event> for Line {
 
 impl Line {
     pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64, kinds: Option<Vec<KindTime>>) -> Self {
-        let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, .. } = outcome;
+        let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, failures, again, .. } =
+            outcome;
         let added_engine_seconds = Some(added_engine_seconds);
         Self::RunFinished {
             status,
@@ -209,6 +214,8 @@ impl Line {
             kinds,
             subgraph,
             exit_code,
+            failures,
+            again,
         }
     }
 

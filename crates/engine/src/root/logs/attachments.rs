@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
 use offshoot_graph::{AttachedFile, Attachment};
-use offshoot_run::failure_key::FailureKey;
+use offshoot_run::failure_key::{FailureKey, OwnKey};
 use offshoot_run::folder::{ARTIFACTS, FAILED, REPORTS};
 use std::collections::BTreeMap;
 use std::fs;
@@ -25,6 +25,8 @@ const ARRIVING: &str = "arriving";
 const NAME: &str = "name";
 /// The URL of the key, if the other two are encrypted.
 const KEY_URL: &str = "key.url";
+/// The root's own key, encrypted with that. Release 0.5.0 had none.
+const OWN_KEY: &str = "key";
 const FOLDERS: &str = "folders.tar.zst";
 const SURROUNDINGS: &str = "surroundings.json";
 
@@ -34,8 +36,8 @@ type Attempt = (String, u32);
 pub struct Attachments {
     state: PathBuf,
     key_url: Option<String>,
-    /// It is fetched for the first failure.
-    key: Option<FailureKey>,
+    /// It is made for the first failure.
+    key: Option<OwnKey>,
     secrets: Arc<SecretForms>,
     /// The latest of each running attempt.
     reports: BTreeMap<Attempt, Report>,
@@ -101,7 +103,10 @@ impl Remains {
         let mut bytes = fs::read(self.folder.join(name))?;
         match fs::read_to_string(self.folder.join(KEY_URL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(bytes),
-            url => FailureKey::read(&url?)?.decrypt(&mut bytes),
+            url => match (FailureKey::read(&url?)?, fs::read(self.folder.join(OWN_KEY))) {
+                (key, Err(error)) if error.kind() == io::ErrorKind::NotFound => key.decrypt(&mut bytes),
+                (key, own) => key.decrypt_key(&mut own?)?.decrypt(&mut bytes),
+            },
         }
     }
 }
@@ -236,9 +241,10 @@ impl Attachments {
         let folder = tempfile::tempdir_in(arriving)?;
         if let Some(url) = &self.key_url {
             create(&folder.path().join(KEY_URL))?.write_all(url.as_bytes())?;
-            self.key = Some(self.key.take().map_or_else(|| FailureKey::read_or_make(url), Ok)?);
+            let key = self.key.take().map_or_else(|| OwnKey::new(url.clone()), Ok)?;
+            self.key.insert(key).save_in(create(&folder.path().join(OWN_KEY))?);
         }
-        let archive = Arriving::create(&folder.path().join(FOLDERS), true, self.key.clone())?;
+        let archive = Arriving::create(&folder.path().join(FOLDERS), true, self.key())?;
         Ok(Failure {
             archive,
             mask: ArchiveMask::new(self.secrets.clone()),
@@ -246,6 +252,10 @@ impl Attachments {
             is_cut: false,
             surroundings: Vec::new(),
         })
+    }
+
+    fn key(&self) -> Option<FailureKey> {
+        self.key.as_ref().map(|own| own.key.clone())
     }
 
     fn finish_failure(&self, command: &str, failure: Failure, mut surroundings: Surroundings) -> io::Result<()> {
@@ -257,7 +267,7 @@ impl Attachments {
         }
         surroundings.env.iter_mut().for_each(|(_, value)| *value = masked(value.clone(), &self.secrets).into());
         create(&folder.path().join(NAME))?.write_all(command.as_bytes())?;
-        let file = Arriving::create(&folder.path().join(SURROUNDINGS), false, self.key.clone())?;
+        let file = Arriving::create(&folder.path().join(SURROUNDINGS), false, self.key())?;
         file.append(&serde_json::to_vec(&surroundings)?)?;
         let number = numbered(&self.state).last().map_or(1, |(last, _)| last + 1);
         fs::rename(&folder, self.state.join(FAILED).join(number.to_string()))?;
