@@ -59,7 +59,7 @@ struct Life {
 }
 
 /// How a root ends that never has the run.
-struct Refused(Outcome, Option<Cause>, Option<Refusal>);
+struct Refused(Box<Outcome>, Option<Cause>, Option<Refusal>);
 
 pub fn start(
     world: &Rc<World>,
@@ -84,6 +84,7 @@ pub fn start(
                 life.run(mode).await;
             }
             Err(Refused(outcome, cause, refusal)) => {
+                let outcome = *outcome;
                 let owes_finally = outcome.status != Status::Succeeded && life.machine.disk.borrow().is_interrupted();
                 life.save_ending(outcome, cause, refusal, owes_finally);
             }
@@ -130,7 +131,7 @@ impl Life {
     }
 
     fn taken_over() -> Refused {
-        Refused(Outcome::new(Status::Invalid, TAKEN_OVER), None, Some(Refusal::TakenOver))
+        Refused(Outcome::new(Status::Invalid, TAKEN_OVER).into(), None, Some(Refusal::TakenOver))
     }
 
     async fn check_term(&self) -> Result<(), Refused> {
@@ -142,7 +143,7 @@ impl Life {
         let (Ok(is_keeper), has_run) = futures::future::join(self.lineage.begin(&self.root.term), self.fence(0)).await;
         if !has_run {
             return Err(Refused(
-                Outcome::new(Status::Invalid, "it already holds a run"),
+                Outcome::new(Status::Invalid, "it already holds a run").into(),
                 Some(Cause::Forestalled),
                 None,
             ));
@@ -155,11 +156,11 @@ impl Life {
 
     async fn take_over(&self) -> Result<(), Refused> {
         if self.with_record(|record| record.incarnation).await == 0 {
-            return Err(Refused(Outcome::new(Status::Invalid, "it holds no run"), None, None));
+            return Err(Refused(Outcome::new(Status::Invalid, "it holds no run").into(), None, None));
         }
         self.check_term().await?;
         let check_success = async || match self.with_record(|record| record.has_succeeded).await {
-            true => Err(Refused(Outcome::new(Status::Succeeded, ""), None, None)),
+            true => Err(Refused(Outcome::new(Status::Succeeded, "").into(), None, None)),
             false => Ok(()),
         };
         check_success().await?;
