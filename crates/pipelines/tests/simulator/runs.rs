@@ -1,6 +1,6 @@
 //! The runs of a program that tests and deploys only what has changed, and what must hold of them.
 
-use crate::forge::MAIN;
+use crate::forge::{MAIN, ODD_TAG};
 use crate::world::{Run, Scene};
 use offshoot_pipelines::{Claim, Kind, State, Status, Trigger};
 use std::collections::BTreeSet;
@@ -22,6 +22,7 @@ impl Scene {
         let run = &mut self.runs[at];
         if run.state == State::Queued {
             (run.state, run.has_begun, run.jobs) = (State::Running, true, [("test", State::Running)].into());
+            self.begun.push(at);
             changed.iter().filter(|_| deploys).for_each(|&file| self.live[file] = tree[file]);
             assert!(!deploys || self.live == tree, "a change was never deployed: {trigger:?}");
             return;
@@ -47,7 +48,7 @@ impl Scene {
         let of_job = |job: State| status(if job.is_open() && !state.is_open() { State::Stopped } else { job });
         self.database.boards.entry((trigger.commit.clone(), trigger.context())).or_default().report(Claim {
             run: id.clone(),
-            number: at as i64,
+            number: at as u64,
             trigger: trigger.clone(),
             has_started: *has_begun,
             ended_at: *ended_at,
@@ -61,7 +62,8 @@ impl Scene {
     pub fn check_starts(&self, has_true_clock: bool) {
         for (name, history) in &self.forge.history {
             let (mut place, mut built, mut times) = (0, None, BTreeSet::new());
-            let acted = self.runs.iter().filter(|it| it.trigger.ref_name == *name && it.has_begun && !it.is_rerun);
+            let acted =
+                self.begun.iter().map(|&at| &self.runs[at]).filter(|it| it.trigger.ref_name == *name && !it.is_rerun);
             for Run { trigger, due, .. } in acted.clone() {
                 let from = place + usize::from(due.is_none() && built == Some(place));
                 let found =
@@ -74,6 +76,7 @@ impl Scene {
             let last = last.map_or(("0".into(), None), |it| (it.commit.clone(), it.target.clone()));
             assert!(self.forge.tips().get(name).is_none_or(|tip| *tip == last), "the tip of {name} has had no run");
         }
+        assert!(self.runs.iter().all(|run| run.trigger.ref_name != ODD_TAG), "a tree has had a run");
         let due = self.now as i64 / 60 * 60;
         assert!(self.runs.iter().any(|run| run.due == Some(due)), "the schedule is silent");
     }
