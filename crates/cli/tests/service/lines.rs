@@ -99,15 +99,18 @@ fn a_secret_in_the_needs_of_a_run_that_waits_shows_nowhere() {
     park_behind_two(&service, &mut fill(&service));
     let files =
         json!({ "p.flow": r#"treatment main(key: Secret, tag: String) { exec(["true"]) on engine(tags: [tag]) }"# });
-    let ids = [(); 4].map(|()| {
-        let (parameters, secrets) = (json!({ "key": "env:KEY", "tag": SECRET }), json!({ "env:KEY": SECRET }));
-        service.submit(&json!({ "program": "p.flow", "files": files, "parameters": parameters, "secrets": secrets }))
-    });
     let report =
         |id: &str, name| service.request(Method::GET, &format!("/v1/runs/{id}/{name}")).send().unwrap().text().unwrap();
-    for name in ["e", "f"] {
-        await_waiting(&service, &submit(&service, name, json!({})));
-    }
+    let line_up = |tag| {
+        [(); 5].map(|()| {
+            let (parameters, secrets) = (json!({ "key": "env:KEY", "tag": tag }), json!({ "env:KEY": SECRET }));
+            let id = service
+                .submit(&json!({ "program": "p.flow", "files": files, "parameters": parameters, "secrets": secrets }));
+            eventually("its request", || report(&id, "events").contains("engine_requested").then_some(id.clone()))
+        })
+    };
+    let (ids, controls) = (line_up(SECRET), line_up("plain"));
+    assert_contains(&await_waiting(&service, &controls[4])["waits_for"], "plain");
     let mut shown = vec![service.text("/v1/runs")];
     shown.extend(ids.iter().map(|id| report(id, "status")));
     service.write("go", "");
