@@ -4,7 +4,8 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
 use crate::returning::WayBack;
-use offshoot_core::{Outcome, Secrets, Status};
+use crate::turn;
+use offshoot_core::{FailureKind, Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
@@ -12,7 +13,7 @@ use offshoot_run::cache::PastFile;
 use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
-use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
+use offshoot_run::{Briefing, Cause, Ending, Options, Reason, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -55,7 +56,7 @@ impl Served {
 
     /// A cancel ends the wait for the object store, which then fails the start. A service goes by that failure's cause.
     pub fn allow_for_cancel(&self, error: Error) -> Error {
-        match !self.is_served() && offshoot_engine::was_cancelled_awaiting_store() {
+        match !self.is_served() && error.kind == FailureKind::Outage && offshoot_engine::was_cancelled_before_core() {
             true => {
                 let message =
                     format!("the run was cancelled while it waited for its store: {}", error.outcome().message);
@@ -89,11 +90,14 @@ pub struct Prepared {
     pub briefing: Option<Briefing>,
     /// The run is to end like this, and only its `finally` is to run.
     pub ended: Option<Outcome>,
+    /// That of the root which this one carries on for, after an outage.
+    pub request: Option<u64>,
 }
 
 /// The same with all that it needs from this machine.
 pub struct Ready {
     prepared: Prepared,
+    place: Option<Place>,
     secrets: Secrets,
     orchestrator: Orchestrator,
     events: Option<EventFile>,
@@ -103,19 +107,6 @@ pub struct Ready {
 impl Prepared {
     pub fn term(&self) -> Option<&Term> {
         self.briefing.as_ref()?.term.as_ref()
-    }
-
-    fn place(&self) -> Option<&Place> {
-        self.briefing.as_ref().and_then(|briefing| briefing.place.as_ref()).or(self.record.group.as_ref())
-    }
-
-    /// A run that is superseded is still owed its `finally`.
-    fn check_not_superseded(&self) -> Result {
-        let Some(place) = self.place().filter(|_| self.ended.is_none()) else { return Ok(()) };
-        let later = place.superseder().map_err(|error| Error::invalid(place.unreadable(error)))?;
-        let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
-        let status = if self.briefing.is_some() { Status::Cancelled } else { Status::Invalid };
-        Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })
     }
 
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
@@ -133,7 +124,12 @@ impl Prepared {
     }
 
     fn open_all(self, state: &Path, resumed: bool) -> Result<Ready> {
-        self.check_not_superseded()?;
+        let place = turn::place(state, &self.record, self.briefing.as_ref(), resumed)?;
+        // A run that can't go on is still owed its `finally`.
+        if self.ended.is_none() {
+            place.iter().try_for_each(|place| turn::check_not_superseded(place, self.briefing.is_some()))?;
+            self.briefing.is_none().then(|| turn::check_not_moved(state)).transpose()?;
+        }
         let way_back = WayBack::of(&self, state);
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
@@ -155,10 +151,10 @@ impl Prepared {
         }
         // The root decides, but by then it has replaced any that is live. A service's has its key.
         if resumed && briefing.is_none() && self.ended.is_none() && !secrets.is_empty() {
-            let note = offshoot_storage::secrets_note(state).map_err(Error::invalid)?;
+            let note = offshoot_storage::secrets_note(state).map_err(offshoot_run::Error::of)?;
             SecretHistory::of_user(&record.id).recall(note.as_deref(), &secrets)?;
         }
-        let cannot = |action: String| move |error| Error::invalid(format!("cannot {action}: {error}"));
+        let cannot = |action: String| move |error: std::io::Error| offshoot_run::Error::cannot(&action)(error);
         TcpListener::bind((options.listen, 0)).map_err(cannot(format!("listen on {}", options.listen)))?;
         if let Some(scratch) = &options.local.scratch {
             let usable = offshoot_os::create_private_dir(scratch).and_then(|()| tempfile::tempfile_in(scratch));
@@ -169,7 +165,7 @@ impl Prepared {
             EventFile::open_copy(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))))
         };
         let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
-        Ok(Ready { prepared: self, secrets, orchestrator, events, way_back })
+        Ok(Ready { prepared: self, place, secrets, orchestrator, events, way_back })
     }
 }
 
@@ -202,10 +198,14 @@ impl Ready {
 
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
-        let Self { prepared, secrets, orchestrator, events, way_back } = self;
-        let (group, step_seed) = (prepared.place().cloned(), prepared.record.step_seed());
+        let Self { prepared, place: group, secrets, orchestrator, events, way_back } = self;
+        if let Some(place) = group.as_ref().filter(|_| prepared.briefing.is_none() && prepared.ended.is_none()) {
+            turn::hold(place, state, &root.store(), &prepared.options)?;
+        }
+        crate::own_run::attach(&root.store(), state, &prepared.program)?;
+        let step_seed = prepared.record.step_seed();
         let fence = group.as_ref().map(|place| place.member.number);
-        let Prepared { record, mut program, arguments, mut options, briefing, ended } = prepared;
+        let Prepared { record, mut program, arguments, mut options, briefing, ended, .. } = prepared;
         let umask = record.umask.or_else(offshoot_os::own_umask);
         offshoot_os::set_umask(umask);
         briefing.iter().for_each(|briefing| briefing.cap(&mut options));
@@ -236,7 +236,7 @@ impl Ready {
         options.events.iter().for_each(|path| root.store().note_events_copy(path));
         let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
         let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
-        let request = briefing.as_ref().and_then(|briefing| briefing.request);
+        let request = briefing.as_ref().map_or(way_back.as_ref().map(|way| way.request), |briefing| briefing.request);
         let secret_history = (!secrets.is_empty()).then(|| match &briefing {
             Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
             None => SecretHistory::of_user(&record.id),
@@ -352,7 +352,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
             return Err(Error::failed(message));
         }
         Status::Cancelled if outcome.parked.is_some() => {
-            return Err(Error { status, text: format!("offshoot: {message}"), coloured: None, refusal: None });
+            return Err(Error::new(status, format!("offshoot: {message}")));
         }
         Status::Cancelled => format!("offshoot: {message}\n"),
         _ => format!("error: {message}\n"),
@@ -366,7 +366,7 @@ pub fn conclude(outcome: Outcome, state: &Path, served: &Served) -> Result {
     if !served.is_served() {
         text += &format!(" {}", crate::next_step::after(&outcome, state));
     }
-    Err(Error { status, text, coloured: None, refusal: None })
+    Err(Error::new(status, text))
 }
 
 /// From the last attempt at the command of exactly this name.

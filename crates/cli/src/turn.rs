@@ -41,7 +41,8 @@ pub fn check_not_moved(state: &Path) -> Result {
 /// two sees the other.
 pub fn hold(place: &Place, state: &Path, store: &Store, options: &Options) -> Result {
     check_not_superseded(place, false)?;
-    let is_a_copy = store.has_broken_seal().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+    let is_a_copy =
+        store.has_broken_seal().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
     if let Some(why) = group::doubt(&place.group, &options.again).filter(|_| place.is_in_doubt || is_a_copy) {
         return Err(Error::invalid(why));
     }

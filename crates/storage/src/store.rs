@@ -38,6 +38,7 @@ pub struct Recovered {
 /// The run's record and its local sources and sinks. `append`, `commit` and `compact` are for one thread.
 pub struct Store {
     root: Option<SinkRoot>,
+    pub(crate) last_ending: Option<Vec<u8>>,
     pub(crate) stdin: Arc<Intake>,
     pub(crate) line: OnceLock<Line>,
     pub(crate) reach: Reach,
@@ -48,6 +49,7 @@ impl Store {
     pub(crate) fn with(root: Option<SinkRoot>) -> Self {
         Self {
             root,
+            last_ending: None,
             stdin: Arc::default(),
             line: OnceLock::new(),
             reach: Reach::default(),
@@ -166,6 +168,16 @@ impl Store {
         if sync { self.sync() } else { Ok(()) }
     }
 
+    /// Says for good how `main` has ended, or that it goes on again. Any thread may, and also after a commit has failed.
+    pub fn note_ending(&self, note: Option<Vec<u8>>) -> Result<(), Fault> {
+        self.root()?.journal.append(&Entry::Ending(note)).and_then(|()| self.sync())
+    }
+
+    /// The last that an earlier root has given to [`Self::note_ending`].
+    pub fn last_ending(&self) -> Option<&[u8]> {
+        self.last_ending.as_deref()
+    }
+
     /// Makes the journal durable, with the folders that lead to it.
     pub fn sync(&self) -> Result<(), Fault> {
         let root = self.root()?;
@@ -189,7 +201,7 @@ impl Store {
         let root = self.root()?;
         let record = if root.keeps_records { record } else { &[] };
         let committed = root.folder.quota.while_freeing(|| commit::commit(root, record, acks, is_salvage));
-        if committed.is_err() && root.folder.is_mirrored() && !offshoot_s3::limits::has_met_outage() {
+        if committed.as_ref().is_err_and(|fault| !matches!(fault, Fault::Outage(_))) && root.folder.is_mirrored() {
             // A later root may have published what this one staged. Only a write to the record can rule that out.
             root.journal.append(&Entry::Incarnation(root.incarnation)).and_then(|()| root.journal.sync())?;
         }
@@ -340,7 +352,7 @@ impl Store {
     pub fn conclude(&self, last_record: &[u8], revise_run: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let root = self.root()?;
         let revise = |summary: &mut Summary| {
-            summary.secrets = None;
+            (summary.secrets, summary.ending) = (None, None);
             if let Some(header) = &mut summary.header {
                 revise_run(&mut header.run);
             }

@@ -31,8 +31,9 @@ pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fau
     let step = start.name.rsplit_once('/').map_or(start.name, |(around, _)| around);
     let path = Vec::from_iter(start.path.iter().map(u64::to_string)).join(".");
     let names = [name.clone(), format!("{name} ({step})"), format!("{name} ({step}, {path})")];
-    let approval =
-        Approvals::of(&run.state).ask(&run.id, start.path, &names, &by, timeout.as_secs_f64()).map_err(trouble)?;
+    let approval = Approvals::of(&run.state)
+        .ask(&run.id, start.path, &names, &by, timeout.as_secs_f64(), mark)
+        .map_err(trouble)?;
     if approval.by != by {
         return Err(Fault::Trouble(format!("two approvals are called `{}`, but their `by` differs", approval.name)));
     } else if approval.answer.is_none() {
@@ -68,6 +69,13 @@ impl Treatment for Asking {
     }
 }
 
+fn mark() -> std::io::Result<u64> {
+    let store = super::STORE.get().and_then(std::sync::Weak::upgrade).ok_or(std::io::ErrorKind::NotFound)?;
+    store.mark().map_err(|fault| std::io::Error::other(offshoot_storage::Error::from(fault)))
+}
+
 fn trouble(error: std::io::Error) -> Fault {
-    Fault::Trouble(format!("cannot keep an approval in the run's state: {error}"))
+    offshoot_storage::fault_behind(&error).unwrap_or(Fault::Trouble)(format!(
+        "cannot keep an approval in the run's state: {error}"
+    ))
 }

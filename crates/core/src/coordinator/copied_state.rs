@@ -37,7 +37,7 @@ impl Coordinator {
         Err(format!(
             "the run's state is a copy or was restored, so `{name}` may have been saved since, from another attempt of a command. \
              To save it from a new one could mix the two. {}",
-            advice(name, others)
+            advice(name, &others.collect())
         ))
     }
 
