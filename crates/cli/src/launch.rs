@@ -13,7 +13,7 @@ use offshoot_run::cache::PastFile;
 use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
-use offshoot_run::{Briefing, Cause, Ending, Options, Reason, Record, Refusal};
+use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};

@@ -3,7 +3,7 @@
 use crate::error::{Error, Result};
 use offshoot_core::Status;
 use offshoot_run::group::{self, Place};
-use offshoot_run::{Briefing, Options, Record, folder};
+use offshoot_run::{Briefing, Options, Reason, Record, folder};
 use offshoot_storage::Store;
 use std::path::Path;
 
@@ -18,12 +18,14 @@ pub fn place(state: &Path, record: &Record, briefing: Option<&Briefing>, resumed
     // Only a run that came by its URL is in a group that its service doesn't know.
     let may_be_told = resumed && briefing.is_none_or(|it| it.term.is_some() && !it.has_own_directory);
     let left = may_be_told.then(|| Place::left_in(state)).transpose();
-    let left = left.map_err(|error| Error::invalid(format!("cannot read the run's place in its group: {error}")))?;
+    let left = left.map_err(offshoot_run::Error::cannot("read the run's place in its group"))?;
     Ok(left.flatten().or_else(|| record.group.clone()))
 }
 
 pub fn check_not_superseded(place: &Place, is_served: bool) -> Result {
-    let later = place.superseder().map_err(|error| Error::invalid(place.unreadable(error)))?;
+    let later = place
+        .superseder()
+        .map_err(|error| Error { kind: error.kind_of_failure(), ..Error::invalid(place.unreadable(&error)) })?;
     let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
     let status = if is_served { Status::Cancelled } else { Status::Invalid };
     Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })
@@ -41,8 +43,7 @@ pub fn check_not_moved(state: &Path) -> Result {
 /// two sees the other.
 pub fn hold(place: &Place, state: &Path, store: &Store, options: &Options) -> Result {
     check_not_superseded(place, false)?;
-    let is_a_copy =
-        store.has_broken_seal().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
+    let is_a_copy = store.has_broken_seal().map_err(offshoot_run::Error::of_fault)?;
     if let Some(why) = group::doubt(&place.group, &options.again).filter(|_| place.is_in_doubt || is_a_copy) {
         return Err(Error::invalid(why));
     }

@@ -31,9 +31,8 @@ pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fau
     let step = start.name.rsplit_once('/').map_or(start.name, |(around, _)| around);
     let path = Vec::from_iter(start.path.iter().map(u64::to_string)).join(".");
     let names = [name.clone(), format!("{name} ({step})"), format!("{name} ({step}, {path})")];
-    let approval = Approvals::of(&run.state)
-        .ask(&run.id, start.path, &names, &by, timeout.as_secs_f64(), mark)
-        .map_err(trouble)?;
+    let approval = Approvals::of(&run.state).ask(&run.id, start.path, &names, &by, timeout.as_secs_f64(), mark);
+    let approval = approval.map_err(|error| error.downcast::<Unmarked>().map_or_else(trouble, |it| it.0))?;
     if approval.by != by {
         return Err(Fault::Trouble(format!("two approvals are called `{}`, but their `by` differs", approval.name)));
     } else if approval.answer.is_none() {
@@ -69,9 +68,21 @@ impl Treatment for Asking {
     }
 }
 
+/// Carries the journal's fault through [`Approvals::ask`].
+#[derive(Debug)]
+struct Unmarked(Fault);
+
+impl std::fmt::Display for Unmarked {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        offshoot_storage::Error::from(self.0.clone()).fmt(out)
+    }
+}
+
+impl std::error::Error for Unmarked {}
+
 fn mark() -> std::io::Result<u64> {
     let store = super::STORE.get().and_then(std::sync::Weak::upgrade).ok_or(std::io::ErrorKind::NotFound)?;
-    store.mark().map_err(|fault| std::io::Error::other(offshoot_storage::Error::from(fault)))
+    store.mark().map_err(|fault| std::io::Error::other(Unmarked(fault)))
 }
 
 fn trouble(error: std::io::Error) -> Fault {

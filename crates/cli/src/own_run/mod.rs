@@ -38,10 +38,8 @@ pub fn attach(store: &Arc<Store>, state: &Path, program: &Program) -> Result<(),
     if store.incarnation() == 1 || !nodes.any(|node| Hidden::of(&node.op) == Some(Hidden::Approval)) {
         return Ok(());
     }
-    let last = store.last_mark().map_err(|fault| Error::invalid(offshoot_storage::Error::from(fault).to_string()))?;
-    Approvals::of(state)
-        .forget_after(last)
-        .map_err(|error| Error::invalid(format!("cannot use the run's approvals: {error}")))
+    let last = store.last_mark().map_err(offshoot_run::Error::of_fault)?;
+    Ok(Approvals::of(state).forget_after(last).map_err(offshoot_run::Error::cannot("use the run's approvals"))?)
 }
 
 impl own_run::OwnRun for OwnRun {
