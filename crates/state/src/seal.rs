@@ -76,6 +76,8 @@ impl Sealer {
     pub fn mark(&self) -> Result<u64> {
         let mut seal = self.seal.lock();
         match seal.as_mut().filter(|seal| seal.is_broken()) {
+            // To journal one would make a state that only lacks a seal a copy for certain.
+            Some(broken) if broken.number == MISSING.number => {}
             Some(broken) => {
                 broken.number = broken.number.saturating_add(1);
                 self.journal.append(&Entry::Sealed(*broken)).and_then(|()| self.journal.sync())?;

@@ -24,10 +24,9 @@ impl Store {
         seal.remove_replaced(&root.folder).map(|()| false)
     }
 
-    /// The same for a run that has no use for a seal which it lacks.
-    pub fn has_broken_seal(&self) -> Result<bool> {
-        let has_seal = self.root()?.seal.lock().is_some();
-        Ok(has_seal && self.is_a_copy(false)?)
+    /// Whether the journal names one. Ask before [`Self::is_a_copy`].
+    pub fn has_seal(&self) -> Result<bool> {
+        Ok(self.root()?.seal.lock().is_some())
     }
 
     /// For a note beside the journal, which a restore of that may leave in place. Such a note then has a mark above

@@ -119,6 +119,8 @@ fn the_queue_of_0_4_0_opens_whole_and_goes_on() {
     service.write(".offshoot/service/token", "aaaaaaaaaaaaaaaaaaaaaaaa ana build");
     service.start(&["--keep-for", "876000h"]);
 
+    assert_contains(&service.expect(HALF, "failed")["message"], "state is a copy");
+    service.command(&["submit", "--resume", HALF, "--again=stdout"], 0);
     service.expect(HALF, "succeeded");
     assert_eq!(service.text(&format!("/v1/runs/{HALF}/stdout")), format!("{STAMPS}{SUMS}"));
     let events = service.text(&format!("/v1/runs/{HALF}/events"));
@@ -200,7 +202,7 @@ fn assert_prints_its_rest(name: &str) {
     let place = Service::stopped();
     restore(name, &place.path("run"));
     let printed = std::fs::File::create(place.path("printed")).unwrap();
-    let output = place.offshoot(&["resume", "run/state"]).stdout(printed).output().unwrap();
+    let output = place.offshoot(&["resume", "run/state", "--again=stdout", "--lease=1s"]).stdout(printed).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let [printed, rest] = ["printed", "run/rest"].map(|file| std::fs::read(place.path(file)).unwrap());
     assert!(printed == rest, "{name}");

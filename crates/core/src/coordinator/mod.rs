@@ -199,9 +199,6 @@ impl Coordinator {
             bytes_redone: 0,
         };
         let checkpoints = coordinator.replay(run.records, checkpoints)?;
-        if ended.is_none() {
-            coordinator.check_copy_may_publish(&checkpoints)?;
-        }
         coordinator.outwait_earlier_root();
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}

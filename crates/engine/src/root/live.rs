@@ -92,16 +92,15 @@ impl Live {
         root.store.set_spool_quota(settings.limits.spool_bytes);
         settings.has_outside_orchestrator = !matches!(launch.orchestrator, Orchestrator::Local(_));
         let has_effects = has_effects(&program);
+        let was_sealed = root.store.has_seal().map_err(Error::of_fault)?;
         if has_effects
+            || was_sealed
             || offshoot_storage::PipeReader::of(&program, None).exists
             || launch.cache.reuses.is_some()
             // An earlier root may have left frozen commands.
             || (incarnation > 1 && settings.has_outside_orchestrator)
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy(has_effects));
-            settings.is_state_a_copy = is_a_copy.map_err(Error::of_fault)?;
-        } else {
-            let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.has_broken_seal());
             settings.is_state_a_copy = is_a_copy.map_err(Error::of_fault)?;
         }
 
@@ -228,6 +227,10 @@ impl Live {
             }),
         };
         let mut core = Engine::root(setup, run, offshoot_os::now())?;
+        // Earlier releases left most states without a seal, and those are seldom copies.
+        if was_sealed {
+            core.check_copy_may_publish()?;
+        }
         if may_be_resumed {
             core.allow_parking(launch.kept_turn.map(|turn| turn.comeback));
         }

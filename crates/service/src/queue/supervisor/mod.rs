@@ -10,13 +10,14 @@ mod root_names;
 
 use super::database::Db;
 use super::rows::{self, Row};
-use super::{Queue, persist};
+use super::{Queue, compile, persist};
 use crate::changes::Listener;
 use crate::folder::RunFolder;
 use crate::room::RoomWait;
 use crate::root::{Assignment, Resumption, Root, Traces};
 use crate::{Result, blocking};
 use offshoot_custody::{Driver, RootEnd, Service, StartMode};
+use offshoot_graph::Release;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -124,7 +125,7 @@ impl Supervisor {
     /// Says how it ended. After an error, it was never started.
     async fn start_root(&mut self, mode: StartMode) -> Result<RootEnd> {
         let (program, is_ending) = (self.program().await?, matches!(mode, StartMode::WindUp(_)));
-        let (queue, may_have_begun) = (self.queue.clone(), self.row.may_have_begun);
+        let (queue, may_have_begun) = (self.queue.clone(), self.may_have_begun().await);
         let mut resumption = None;
         if queue.engines.roots.is_none() && matches!(mode, StartMode::Resume) {
             let Some(turn) = self.unless_cancelled(Resumption::await_turn()).await else {
@@ -155,6 +156,18 @@ impl Supervisor {
         // The run's folder exists now, for those who follow its files.
         queue.changes.raise(&self.row.run.id);
         Ok(RootEnd::Exited(self.watch(root, is_ending).await))
+    }
+
+    /// Each run that a release before 0.4.0 has queued is in doubt, restored or not. Only `once` and `live` commands wait for that.
+    async fn may_have_begun(&self) -> bool {
+        if !self.row.may_have_begun || self.row.edition >= Release::V0_4 {
+            return self.row.may_have_begun;
+        }
+        let (queue, edition) = (self.queue.clone(), self.row.edition);
+        let submission = persist(|| queue.submission(&self.row.run.id)).await.unwrap_or_default();
+        blocking(move || Ok(offshoot_engine::has_effects(&compile(&submission, edition, &queue.registry)?)))
+            .await
+            .unwrap_or(true)
     }
 
     /// The names for `--again` are given to only one root, so they are forgotten before it can start.
