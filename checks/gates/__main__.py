@@ -13,6 +13,7 @@ from programs import EXCUSED, HEAD, program, with_main
 # A slow machine can only hide an open gate, and never make one.
 CHECK_TENTHS = 10
 HANG_SECONDS = 300
+REFUSALS = ("`once` command could start", "`after` passes over")
 WRONG = ("opens", "hangs", "breaks")
 
 
@@ -25,7 +26,7 @@ def verdict(binary: Path, text: str, options: list[str], tenths: int = CHECK_TEN
         except subprocess.TimeoutExpired:
             return "hangs"
         if ended.returncode == 2:
-            return "refused" if "`once` command could start" in ended.stderr else "invalid"
+            return "refused" if any(words in ended.stderr for words in REFUSALS) else "invalid"
         if ended.returncode == 1:
             return "opens" if Path(folder, "deployed").exists() else "waits"
         # Nothing needed the check, as in a branch that wasn't taken.

@@ -90,6 +90,14 @@ ENDS = [
     "range(2) | each(i => if i == 1 { @ } else { 0 }, width: 2) | sort_by(i => i) | each(i => bare())",
     'concat(bytes("x\\n"), $) | lines() | each(line => bare())',
 ]
+# For a sink, which saves the same file.
+SAVES = 'bytes("") | write("deployed", after: [c])'
+PARTS = [
+    f"let all = {{ sh(SLOW, env: E); (c: sh(\"true\").status, n: 1) }}; let c = all.c; {SAVES}",
+    f"let c = {{ sh(BAD, env: E) | text() | to_int(); 0 }}; {SAVES}",
+    f"let c = range(2) | each(n => {{ sh(SLOW, env: E); n }}) | first(); {SAVES}",
+    f'let c = {{ sh(SLOW, env: E); sh("true").status }}; {SAVES}',
+]
 # These need no `Int`.
 PIPED = [
     "sh(SLOW, env: E) | fed()",
@@ -117,8 +125,8 @@ def program(seed: int) -> tuple[str, list[str]]:
     """Its text after `HEAD`, and the options for its run."""
     dice = random.Random(seed)
     options = dice.choice([[], [], ["--keep-going"]])
-    if seed < len(PIPED):
-        return with_main(PIPED[seed]), options
+    if seed < len(PIPED + PARTS):
+        return with_main((PIPED + PARTS)[seed]), options
     text, treatments = dice.choice(CHECKS), ""
     for number in range(dice.randint(0, 3)):
         way = dice.choice(WAYS)

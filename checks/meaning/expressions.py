@@ -437,7 +437,9 @@ def gated(name: str, dice: Dice, at: Setting) -> list[str]:
     inside = replace(in_item(item, item, dice, at) if form == 2 else at, risk=0.25)
     body = braces([*statements(dice.number(1, 2), dice, inside.deeper())[0], "range(1) | count()"])
     whole = [body, f"if k > 0 {body}", f"range(2) | each({item} => {body}, width: 2{keep_going(dice, at)})"][form]
-    waiting = f"sh('''{COUNT}''', env: {{ ID: {at.path('.ran')}, N: 1, X: 0 }}, after: [{name}])"
+    # It isn't refused for the checks that `after` doesn't wait for.
+    order = f"after: [{name}], beside: [{name}]"
+    waiting = f"sh('''{COUNT}''', env: {{ ID: {at.path('.ran')}, N: 1, X: 0 }}, {order})"
     return [f"let {name} = {whole}", waiting]
 
 

@@ -1,6 +1,6 @@
 """Tries one seed, and shrinks its program if the binary and the interpreter differ."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from binary import MODES, PREFIX, Binary, arguments
 from comparison import Difference, compare
@@ -52,7 +52,11 @@ class Trial:
         program = generate(seed, self.features)
         expected = meaning(program)
         for mode in MODES:
-            if difference := compare(expected, self.binary.run(program, mode, seed)):
+            actual = self.binary.run(program, mode, seed)
+            if "`after` passes over a check" in actual.message and "wholes" in self.features:
+                # The generator can't name in `beside` all that a whole reads from outside.
+                return replace(self, features=self.features - {"wholes"}).run(seed)
+            if difference := compare(expected, actual):
                 return expected, Finding(seed, mode, program, difference)
         return expected, None
 

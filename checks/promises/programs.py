@@ -82,8 +82,8 @@ class Generator:
         return self.random.choice(places) if scope.depth < 3 else ""
 
     def beside(self, scope: Scope) -> str:
-        """Every check names the steps before it, so that `once` commands may run beside them all."""
-        return f"beside: [{', '.join(scope.lets)}]" if self.has_once else ""
+        """Every check names the steps before it, so that `once` and `after` may pass over them."""
+        return f"beside: [{', '.join(scope.lets)}]"
 
     def leaf(self, scope: Scope) -> Stream:
         if scope.names and self.random.random() < 0.85:
@@ -102,7 +102,7 @@ class Generator:
             more += f", after: [{self.leaf(scope).text} | count()]"
         if mode in ("plain", "repeatable", "flaky") and self.random.random() < 0.3:
             more += self.random.choice([", duplicate: true", ", freeze: false", ", cache: true", ", timeout: 10m"])
-        more += f", {self.beside(scope)}" * self.has_once
+        more += f", {self.beside(scope)}"
         name = RACED * ("duplicate" in more) + name
         way = self.random.choice(["stdin", "stdin", "stdin", "files", "pipes"] + ["shared"] * (not scope.loops))
         given = {"stdin": source.text, "pipes": f"(given: {source.text})"}.get(way, f'{source.text} | file("given")')
@@ -132,7 +132,7 @@ class Generator:
 
     def builtin(self, scope: Scope) -> Stream:
         a, b, n = self.leaf(scope), self.leaf(scope), self.random.choice([1, 3, 700])
-        unzstd, untar = (f"{name}{'_beside' * self.has_once}({self.beside(scope)})" for name in ("unzstd", "untar"))
+        unzstd, untar = (f"{it}_beside({self.beside(scope)})" if self.has_once else f"{it}()" for it in ("unzstd", "untar"))
 
         def pairs(frame: Frame) -> bytes:
             both = zip(a.value(frame).splitlines(), b.value(frame).splitlines(), strict=False)

@@ -314,7 +314,8 @@ pub fn compile_new(text: &str) -> Result<Program, Diagnostics> {
 /// save what a `try` gives and never read its `ok`, and that makes another graph.
 /// And no generated step really fails on what a caught command takes back.
 pub fn compile(text: &str) -> Result<Program, Failure> {
-    const PASSED: [&str; 6] = [
+    const PASSED: [&str; 7] = [
+        "error: this `after` passes over a check",
         "error: this `once` command could start while",
         "error: what this `try` gives is saved even if it fails half-way",
         "error: a step outside this `try` could fail on output that a command inside takes back",

@@ -7,6 +7,7 @@ treatment ship() { exec(["ship"], once: true) }
 treatment fed(data: Stream<Byte>) { data | exec(["ship"], once: true) }
 treatment build() -> Stream<Byte> { exec(["build"]) }
 treatment unchecked() -> Stream<Byte> { random_bytes(9) }
+treatment plain(checks: Int) { exec(["deploy"], after: [checks]) }
 treatment own(after: Int, beside: Int) { exec(["ship", "{after + beside}"], once: true) }
 treatment turn(a: Stream<Byte>, b: Stream<Byte>, c: Stream<Byte>, left: Int) -> Stream<Byte> {
     if left == 0 { a } else { turn(b, c, a, left - 1) }
@@ -76,6 +77,37 @@ fn a_check_before_it_behind_it_or_beside_it_is_accepted() {
     ] {
         assert_eq!(errors(body), "", "{body}");
     }
+}
+
+#[test]
+fn an_after_passes_over_no_check_of_the_block_that_it_takes_a_result_of() {
+    const LINT: &str = r#"let ci = { exec(["lint"]); (test: exec(["test"]).status, version: 3) }"#;
+    let of = |body: &str| errors(&format!("{LINT}\n{body}").replace("GO(", r#"exec(["deploy"], "#));
+    for body in [
+        "GO(after: [ci.test])",
+        r#"let summary = "gave {ci.test}"; GO(after: [summary]) on engine()"#,
+        "plain(ci.test)",
+        r#"let checks = range(2) | each(i => { i > n || fail("no"); i }) | count(); GO(after: [checks])"#,
+        r#"GO(after: [{ let score = unchecked() | text() | to_int(); 1 }])"#,
+        r#"GO(after: [{ unchecked() | parse_json<Int>() | count(); 1 }])"#,
+        r#"GO(after: [{ exec(["serve"], live: true) | exec(["watch"]); 1 }])"#,
+        r#"GO(after: [{ range(9) | each(i => exec(["probe"]).status, stop_early: true) | first(); 1 }])"#,
+    ] {
+        assert!(of(body).contains("`after` passes over a check"), "{body}\n{}", of(body));
+    }
+    for body in [
+        "GO(after: [ci])",
+        "GO(after: [ci.test], beside: [ci])",
+        "plain(ci.test, after: [ci])",
+        r#"GO(after: [exec(["other"])])"#,
+        r#"let server = exec(["serve"]); GO(after: [server | lines() | first()])"#,
+        r#"let all = range(n) | each(i => (files: exec(["cc"], keep: ["*"]).files, i: i))
+        GO(files: all.files, after: [all.i | count()]) on engine()"#,
+    ] {
+        assert_eq!(of(body), "", "{body}");
+    }
+    let listed = r#"let test = exec(["test"]); let checks = { ci; test }; GO(after: [checks])"#;
+    assert!(of(listed).contains("does nothing"), "{}", of(listed));
 }
 
 #[test]

@@ -288,7 +288,7 @@ fn whatever_a_loss_would_run_again_with_a_command_is_reused_only_with_it() {
         ("range(3) | each(n => DEPLOY, env: { N: n }).stdout on pool(size: 2)) | count()", AFTER),
         (
             "range(2) | each(n => { range(2) | each(m => { DEPLOY, env: { N: n, M: m }); m }) on engine(); n }) | count()",
-            AFTER,
+            "TEST, after: [gate], beside: [gate])",
         ),
         (
             "range(2)",

@@ -50,7 +50,7 @@ fn after_waits_for_every_check_in_a_block_or_call() {
         "descend(2)".into(),
         "{ let inner = both(); 1 }".into(),
         "both(); let checks = (all: checks, other: 1)".into(),
-        r#"look(bytes("")); let other = { look(stdin()); 1 }; sh("true", after: [other])"#.into(),
+        r#"look(bytes("")); let other = { look(stdin()); 1 }; sh("true", after: [other], beside: [other])"#.into(),
     ] {
         assert_stays_shut(&format!("let checks = {checks}"));
     }
@@ -130,7 +130,10 @@ fn after_does_not_wait_for_what_may_never_end_or_for_what_it_does_not_name() {
         r#"{ stdin() | lines() | each(line => sh("true")); let t = try { watch(stdin()) }; 1 }"#.into(),
     ] {
         let folder = Folder::new();
-        let mut run = start(&folder, &format!("let checks = {checks}\n{}", DEPLOY.replace("tally", "hold")));
+        let mut run = start(
+            &folder,
+            &format!(r#"let checks = {checks}; sh("hold deployed", after: [checks], beside: [checks])"#),
+        );
         let _open = run.take_input();
         run.until_held("deployed", 1);
         run.crash();

@@ -13,6 +13,10 @@ impl Set {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
     pub fn has(&self, step: usize) -> bool {
         self.0.get(step / 64).is_some_and(|word| word >> (step % 64) & 1 == 1)
     }
@@ -20,6 +24,10 @@ impl Set {
     pub fn or(&self, other: &Self) -> Self {
         let word = |set: &Self, at| set.0.get(at).copied().unwrap_or(0);
         Self((0..self.0.len().max(other.0.len())).map(|at| word(self, at) | word(other, at)).collect())
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        Self((0..).zip(&self.0).map(|(at, word)| word & !other.0.get(at).unwrap_or(&0)).collect())
     }
 
     pub fn and(&self, other: &Self) -> Self {
@@ -36,8 +44,10 @@ pub struct Facts {
     pub ended: Set,
     /// Those that can fail only through it, and so have passed once its one reader has stopped.
     pub carried: Set,
-    /// The `once` commands that it depends on in any way. It depends on all of an `each` that it comes from.
+    /// Those that it depends on in any way, and the `once` commands of an `each` that it comes from.
     pub behind: Set,
+    /// Those of each block or call that it has come out of, with no command since.
+    pub siblings: Set,
     /// Whether it comes from a `fail`, and so never arrives.
     pub is_never: bool,
 }
@@ -49,6 +59,7 @@ impl Facts {
             ended: self.ended.or(&other.ended),
             carried: self.carried.or(&other.carried),
             behind: self.behind.or(&other.behind),
+            siblings: self.siblings.or(&other.siblings),
             is_never: self.is_never || other.is_never,
         }
     }
@@ -85,6 +96,7 @@ impl Facts {
             ended: passed(&a.ended, &b.ended),
             carried: Set::default(),
             behind: a.behind.or(&b.behind),
+            siblings: a.siblings.or(&b.siblings),
             is_never: a.is_never && b.is_never,
         }
     }

@@ -1,4 +1,5 @@
-//! Finds each check that comes neither before a `once` command nor behind it.
+//! Finds each check that comes neither before a `once` command nor behind it, and each that an `after` passes over
+//! although it is in a block or call that the `after` names a result of.
 //!
 //! It follows connections through every call, and knows nothing of how they were written. It adds no wait. Where it can't
 //! show an order it finds none, so a gap here, or in what `after` waits for, costs a refusal and never a deployment.
@@ -10,9 +11,11 @@ mod tracing;
 
 use super::wiring::Wiring;
 use super::{Symbol, walk};
+use crate::diagnostics::Span;
 pub use checks::Checks;
 use facts::Set;
 use offshoot_graph::{GraphId, Node};
+use std::collections::HashMap;
 use tracing::Step;
 
 const WORK_MAX: usize = 20_000_000;
@@ -36,32 +39,46 @@ impl Steps {
     }
 }
 
-/// A command or call with `beside`, and one `let` that it names.
+/// A step with `beside`, and one `let` that it names.
 pub struct Beside(pub Steps, pub Steps);
 
+/// The blocks that an `after` names, each with the place of one such `after`.
+pub type Gates = HashMap<Symbol, Span>;
+
 pub struct Stray {
-    pub once: Option<Symbol>,
+    /// The step that could start too soon, and a block of its `after` if it is judged by that and not as a `once` command.
+    pub step: Option<Symbol>,
+    pub gate: Option<Symbol>,
     pub check: Option<Symbol>,
     /// Whether the command reads from the check, and waits only for the start of that.
     pub is_read: bool,
 }
 
-/// The first for each `once` command. Gives `None` if the program is too large to tell.
-pub fn stray_checks(wiring: &Wiring, checks: Checks, main: GraphId, besides: &[Beside]) -> Option<Vec<Stray>> {
-    let steps = tracing::steps_of(wiring, checks, main)?;
-    let onces = Vec::from_iter(steps.iter().enumerate().filter(|(_, step)| step.is_once));
-    ((onces.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
+/// The first for each `once` command and each `after`. Gives `None` if the program is too large to tell.
+pub fn stray_checks(
+    wiring: &Wiring,
+    checks: Checks,
+    main: GraphId,
+    gates: &Gates,
+    besides: &[Beside],
+) -> Option<Vec<Stray>> {
+    let steps = tracing::steps_of(wiring, checks, gates, main)?;
+    let has_siblings = |step: &Step| step.gate.as_ref().is_some_and(|(_, siblings)| !siblings.is_empty());
+    let judged = Vec::from_iter(steps.iter().enumerate().filter(|(_, step)| step.is_once || has_siblings(step)));
+    ((judged.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
     let members = |side: &Steps| Set::of((0..steps.len()).filter(|&at| side.has(&steps[at])));
     let pairs = Vec::from_iter(besides.iter().map(|it| (members(&it.0), members(&it.1))));
-    let stray_for = |(place, once): (usize, &Step)| {
+    let stray_for = |(place, step): (usize, &Step)| {
         let sides = pairs.iter().flat_map(|(one, other)| [(one, other), (other, one)]);
         let beside = sides.filter(|(own, _)| own.has(place)).fold(Set::default(), |all, (_, other)| all.or(other));
         let is_stray = |&(at, check): &(usize, &Step)| {
-            let is_apart = || check.conditions.iter().any(|it| once.conditions.contains(&it.opposite()));
-            check.is_check && !(once.before.has(at) || beside.has(at) || check.behind.has(place) || is_apart())
+            let counts = check.is_check && step.gate.as_ref().is_none_or(|(_, siblings)| siblings.has(at));
+            let is_apart = || check.conditions.iter().any(|it| step.conditions.contains(&it.opposite()));
+            counts && !(step.before.has(at) || beside.has(at) || check.behind.has(place) || is_apart())
         };
         let (at, check) = steps.iter().enumerate().find(is_stray)?;
-        Some(Stray { once: once.symbol, check: check.symbol, is_read: once.read.has(at) })
+        let gate = step.gate.as_ref().map(|it| it.0);
+        Some(Stray { step: step.symbol, gate, check: check.symbol, is_read: step.read.has(at) })
     };
-    Some(onces.into_iter().filter_map(stray_for).collect())
+    Some(judged.into_iter().filter_map(stray_for).collect())
 }

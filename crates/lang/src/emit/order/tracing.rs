@@ -2,8 +2,8 @@
 
 use super::facts::{Facts, Set};
 use super::reading::{Had, Readers, had_before_giving, has_items};
-use super::{Checks, WORK_MAX};
-use crate::emit::wiring::{Wiring, awaited, stops_reading};
+use super::{Checks, Gates, WORK_MAX};
+use crate::emit::wiring::{Wiring, awaited, reads, stops_reading};
 use crate::emit::{Owner, Symbol, walk};
 use offshoot_graph::{
     BinaryOp, Command, CommandOption, CommandOutput, Expr, Function, GraphId, Node, Op, OptionKind, Value,
@@ -35,16 +35,19 @@ pub struct Step {
     pub conditions: Vec<Identity>,
     pub is_check: bool,
     pub is_once: bool,
+    /// If it stands for an `after`: a block that this names, and the steps beside those in the same blocks and calls.
+    pub gate: Option<(Symbol, Set)>,
     /// The steps that have passed when it starts, and those that have when it ends.
     pub before: Set,
     pub read: Set,
-    /// The `once` commands that it depends on.
+    /// The steps that it depends on.
     pub behind: Set,
 }
 
 struct Tracer<'a> {
     wiring: &'a Wiring<'a>,
     checks: Checks<'a>,
+    gates: &'a Gates,
     readers: Readers,
     steps: Vec<Step>,
     around: Vec<GraphId>,
@@ -56,12 +59,13 @@ struct Tracer<'a> {
     work: usize,
 }
 
-pub fn steps_of(wiring: &Wiring, checks: Checks, main: GraphId) -> Option<Vec<Step>> {
+pub fn steps_of(wiring: &Wiring, checks: Checks, gates: &Gates, main: GraphId) -> Option<Vec<Step>> {
     let (steps, around, conditions, identities, last_identity, work) = Default::default();
     let readers = Readers::new(wiring);
     let mut tracer = Tracer {
         wiring,
         checks,
+        gates,
         statuses: Vec::new(),
         readers,
         steps,
@@ -77,6 +81,13 @@ pub fn steps_of(wiring: &Wiring, checks: Checks, main: GraphId) -> Option<Vec<St
 
 fn gathered(bindings: &Bindings, symbols: impl IntoIterator<Item = Symbol>) -> Facts {
     symbols.into_iter().filter_map(|it| bindings.get(&it)).fold(Facts::default(), |all, (facts, _)| all.or(facts))
+}
+
+/// The inputs that a command has whole before it starts.
+fn laid_out(node: &Node) -> Vec<Symbol> {
+    let Op::Command(command) = &node.op else { return Vec::new() };
+    let inputs = command.inputs().into_iter().zip(&node.inputs);
+    inputs.filter(|(option, _)| option.row().kind == OptionKind::FileStream).map(|(_, input)| *input).collect()
 }
 
 impl Tracer<'_> {
@@ -118,9 +129,13 @@ impl Tracer<'_> {
     /// Gives the facts of its end.
     fn note(&mut self, step: Step, given: Facts) -> Facts {
         let own = Set::of([self.steps.len()]);
-        let behind = if step.is_once { given.behind.or(&own) } else { given.behind.clone() };
+        let behind = given.behind.or(&own);
         let (around, conditions) = (self.around.clone(), self.conditions.clone());
-        let (before, read) = if step.is_once { (given.begun.clone(), given.ended.clone()) } else { Default::default() };
+        let (before, read) = if step.is_once || step.gate.is_some() {
+            (given.begun.clone(), given.ended.clone())
+        } else {
+            Default::default()
+        };
         self.steps.push(Step { around, conditions, before, read, behind: behind.clone(), ..step });
         Facts { ended: given.ended.or(&own), behind, ..given }
     }
@@ -159,11 +174,20 @@ impl Tracer<'_> {
         for (symbol, value) in &sketch.draft.values {
             start = if self.is_test(value, &bindings) { self.test(Some(*symbol), start, &[]) } else { start };
             let identity = self.identity(value, &bindings);
-            bindings.insert(*symbol, (Facts::default(), identity));
+            bindings.insert(*symbol, (gathered(&bindings, walk::variables(value)), identity));
         }
         let mut all = start.clone();
         for node in &sketch.draft.nodes {
+            let (first, siblings) = (self.steps.len(), gathered(&bindings, reads(node)).siblings);
             let mut outputs = self.node(node, &bindings, &start)?;
+            let inside = Set::of(first..self.steps.len());
+            for (facts, _) in &mut outputs {
+                facts.siblings = match node.op {
+                    Op::Command(_) => Set::default(),
+                    Op::Value | Op::Builtin { .. } => siblings.clone(),
+                    _ => facts.siblings.or(&inside),
+                };
+            }
             all = all.or(&outputs.pop()?.0.by_end());
             for (&output, (mut facts, identity)) in node.outputs.iter().zip(outputs) {
                 if !self.wiring.is_stream(output) {
@@ -185,6 +209,8 @@ impl Tracer<'_> {
         if walk::expressions(&mut node.clone()).into_iter().any(|it| self.is_test(it, bindings)) {
             start = self.test(node.outputs.first().copied(), start, &inputs);
         }
+        start.siblings = Set::default();
+        self.note_gate(node, bindings, &start);
         let outputs = match &node.op {
             Op::Value => return Some(vec![(start, self.identity(&node.args[0], bindings)); 2]),
             Op::Command(command) => self.command(node, command, start, &inputs),
@@ -205,6 +231,26 @@ impl Tracer<'_> {
             self.statuses.push(outputs[CommandOutput::Status as usize].1);
         }
         Some(outputs)
+    }
+
+    /// Notes a command, call or sink if it has an `after`.
+    fn note_gate(&mut self, node: &Node, bindings: &Bindings, start: &Facts) {
+        let (named, read_first) = match &node.op {
+            op if Hidden::of(op) == Some(Hidden::Until) => (&node.inputs[1..], node.inputs.clone()),
+            Op::Command(_) => (&node.blocks[..], laid_out(node)),
+            Op::Scope { body, .. } => match &self.wiring.sketch(*body).draft.nodes[..] {
+                [handed_off] => (&node.blocks[..], laid_out(handed_off)),
+                _ => (&node.blocks[..], Vec::new()),
+            },
+            _ => return,
+        };
+        let named = Vec::from_iter(named.iter().copied().filter(|it| self.gates.contains_key(it)));
+        let Some(&first) = named.first() else { return };
+        let (named, bodies) = (gathered(bindings, named), walk::bodies(&node.op));
+        let (symbol, gate) = (node.outputs.first().copied(), Some((first, named.siblings.without(&named.behind))));
+        self.around.extend(&bodies);
+        self.note(Step { symbol, gate, ..Step::default() }, gathered(bindings, read_first).after_end().or(start));
+        self.around.truncate(self.around.len() - bodies.len());
     }
 
     fn command(&mut self, node: &Node, command: &Command, mut given: Facts, inputs: &[Facts]) -> Vec<Facts> {
@@ -258,7 +304,8 @@ impl Tracer<'_> {
     fn body(&mut self, node: &Node, body: GraphId, outer: &Bindings, start: Facts) -> Option<(Vec<Known>, Set)> {
         let (ports, mut bindings) = (&self.wiring.sketch(body).ports, Bindings::new());
         for (arg, &port) in node.args.iter().zip(&ports.args) {
-            bindings.insert(port, (Facts::default(), self.identity(arg, outer)));
+            let Facts { behind, siblings, .. } = gathered(outer, walk::variables(arg));
+            bindings.insert(port, (Facts { behind, siblings, ..Facts::default() }, self.identity(arg, outer)));
         }
         let captured = node.inputs.iter().skip(usize::from(matches!(node.op, Op::Each { .. })));
         let captured = captured.rev().zip(ports.inputs.iter().rev());
@@ -278,15 +325,17 @@ impl Tracer<'_> {
     ) -> Option<Vec<Facts>> {
         let items = gathered(outer, [node.inputs[0]]);
         let start = start.or(&if is_linked { items.after_end() } else { items.after_start() });
+        let first = self.steps.len();
         let (outputs, own) = self.body(node, body, outer, start.clone())?;
         let is_cut_off = self.wiring.builder.owner(body) == Owner::Search && self.readers.is_cut_off(node);
+        let onces = Set::of((first..self.steps.len()).filter(|&at| self.steps[at].is_once));
         let has_items = has_items(self.wiring, node.inputs[0]);
         let joined = |(inside, _): Known| {
             let carried = if is_cut_off { inside.begun.and(&own) } else { Set::default() };
             // Without items, what the body waits for outside itself tells nothing.
             let ended = if has_items { inside.ended } else { inside.ended.and(&own) };
-            let behind = inside.behind.or(&own);
-            Facts { ended, carried, behind, ..Facts::default() }.or(&items.by_end()).or(&start)
+            let (behind, siblings) = (inside.behind.or(&onces), inside.siblings);
+            Facts { ended, carried, behind, siblings, ..Facts::default() }.or(&items.by_end()).or(&start)
         };
         Some(outputs.into_iter().map(joined).collect())
     }
