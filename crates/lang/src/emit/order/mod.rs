@@ -33,6 +33,10 @@ impl Steps {
         Self { outputs, bodies: nodes.iter().flat_map(|node| walk::bodies(&node.op)).collect() }
     }
 
+    fn is_empty(&self) -> bool {
+        self.outputs.is_empty() && self.bodies.is_empty()
+    }
+
     fn has(&self, step: &Step) -> bool {
         step.symbol.is_some_and(|it| self.outputs.contains(&it))
             || step.around.iter().any(|it| self.bodies.contains(it))
@@ -42,13 +46,41 @@ impl Steps {
 /// A step with `beside`, and one `let` that it names.
 pub struct Beside(pub Steps, pub Steps);
 
-/// The blocks that an `after` names, each with the place of one such `after`.
-pub type Gates = HashMap<Symbol, Span>;
+/// An `after`.
+pub struct Gate {
+    /// The blocks and variables that it names, and the steps that are written in it.
+    pub named: Vec<Symbol>,
+    pub written: Steps,
+    pub place: Span,
+}
+
+#[derive(Default)]
+pub struct Gates(HashMap<(Option<GraphId>, Option<Symbol>), Gate>);
+
+impl Gates {
+    /// A call may have no output, but has a body of its own.
+    fn key(node: &Node) -> (Option<GraphId>, Option<Symbol>) {
+        let body = walk::bodies(&node.op).pop();
+        (body, node.outputs.first().copied().filter(|_| body.is_none()))
+    }
+
+    pub fn add(&mut self, node: &Node, gate: Gate) {
+        self.0.insert(Self::key(node), gate);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn of(&self, node: &Node) -> Option<&Gate> {
+        self.0.get(&Self::key(node))
+    }
+}
 
 pub struct Stray {
-    /// The step that could start too soon, and a block of its `after` if it is judged by that and not as a `once` command.
+    /// The step that could start too soon, and the place of its `after` if it is judged by that and not as a `once` command.
     pub step: Option<Symbol>,
-    pub gate: Option<Symbol>,
+    pub gate: Option<Span>,
     pub check: Option<Symbol>,
     /// Whether the command reads from the check, and waits only for the start of that.
     pub is_read: bool,

@@ -2,7 +2,8 @@
 
 use super::facts::{Facts, Set};
 use super::reading::{Had, Readers, had_before_giving, has_items};
-use super::{Checks, Gates, WORK_MAX};
+use super::{Checks, Gate, Gates, WORK_MAX};
+use crate::diagnostics::Span;
 use crate::emit::wiring::{Wiring, awaited, reads, stops_reading};
 use crate::emit::{Owner, Symbol, walk};
 use offshoot_graph::{
@@ -35,8 +36,8 @@ pub struct Step {
     pub conditions: Vec<Identity>,
     pub is_check: bool,
     pub is_once: bool,
-    /// If it stands for an `after`: a block that this names, and the steps beside those in the same blocks and calls.
-    pub gate: Option<(Symbol, Set)>,
+    /// If it stands for an `after`: its place, and the steps beside what it names, in the same blocks and calls.
+    pub gate: Option<(Span, Set)>,
     /// The steps that have passed when it starts, and those that have when it ends.
     pub before: Set,
     pub read: Set,
@@ -235,19 +236,21 @@ impl Tracer<'_> {
 
     /// Notes a command, call or sink if it has an `after`.
     fn note_gate(&mut self, node: &Node, bindings: &Bindings, start: &Facts) {
-        let (named, read_first) = match &node.op {
-            op if Hidden::of(op) == Some(Hidden::Until) => (&node.inputs[1..], node.inputs.clone()),
-            Op::Command(_) => (&node.blocks[..], laid_out(node)),
+        let Some(Gate { named, written, place }) = self.gates.of(node) else { return };
+        let read_first = match &node.op {
+            op if Hidden::of(op) == Some(Hidden::Until) => node.inputs.clone(),
+            Op::Command(_) => laid_out(node),
             Op::Scope { body, .. } => match &self.wiring.sketch(*body).draft.nodes[..] {
-                [handed_off] => (&node.blocks[..], laid_out(handed_off)),
-                _ => (&node.blocks[..], Vec::new()),
+                [handed_off] => laid_out(handed_off),
+                _ => Vec::new(),
             },
             _ => return,
         };
-        let named = Vec::from_iter(named.iter().copied().filter(|it| self.gates.contains_key(it)));
-        let Some(&first) = named.first() else { return };
-        let (named, bodies) = (gathered(bindings, named), walk::bodies(&node.op));
-        let (symbol, gate) = (node.outputs.first().copied(), Some((first, named.siblings.without(&named.behind))));
+        let (named, bodies) = (gathered(bindings, named.iter().copied()), walk::bodies(&node.op));
+        let near = (0..self.steps.len()).rev().take(if written.is_empty() { 0 } else { usize::MAX });
+        let near = near.take_while(|&at| self.steps[at].around.starts_with(&self.around));
+        let siblings = named.siblings.or(&Set::of(near.filter(|&at| written.has(&self.steps[at]))));
+        let (symbol, gate) = (node.outputs.first().copied(), Some((*place, siblings.without(&named.behind))));
         self.around.extend(&bodies);
         self.note(Step { symbol, gate, ..Step::default() }, gathered(bindings, read_first).after_end().or(start));
         self.around.truncate(self.around.len() - bodies.len());
