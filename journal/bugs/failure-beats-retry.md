@@ -1,7 +1,8 @@
 # failure-beats-retry
 
 Status: open
-Part: 3
+Class: B
+Group: 1
 Summary: A flaky command prints an error page, fails and would be retried. But a step has taken its first line early, and fails the run on that before the retry.
 
 - **Found by** a model.

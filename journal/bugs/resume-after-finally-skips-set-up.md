@@ -1,7 +1,8 @@
 # resume-after-finally-skips-set-up
 
 Status: open
-Part: 2
+Class: B
+Group: 1
 Summary: If `finally` has undone a step that is settled, such as the making of a cluster, no `resume` can succeed.
 
 - **Found by:** a model, as a tester. Two models worked on the fix.
@@ -15,4 +16,5 @@ Summary: If `finally` has undone a step that is settled, such as the making of a
   which steps are undone, which is a new feature.
 - **Test:** For the advice, `a_run_whose_set_up_finally_may_have_undone_is_told_how_to_start_again`
   (crates/cli/tests/runs/faults/again.rs).
+- **A fix to try.** Journal that a `finally` with commands has started, and have `resume` and `--reuse` ask for `--again` before they skip a finished step. Not built.
 - **Test.** `checks/open-bugs/tests/resume-after-finally-skips-set-up`, which is expected to fail.

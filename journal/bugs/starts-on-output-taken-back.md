@@ -1,7 +1,8 @@
 # starts-on-output-taken-back
 
 Status: open
-Part: 3
+Class: C
+Group: 1
 Summary: In a `try`, commands start on output that is then dropped.
 
 - **Found by:** a model, with the meaning check. Two models worked on it.
