@@ -47,6 +47,8 @@ pub struct Run {
     pub seed: u64,
     /// `main` is to end like this without starting, so that only `finally` runs.
     pub ended: Option<Outcome>,
+    /// The last that an earlier root has noted.
+    pub last_ending: Option<crate::MainEnding>,
     pub succession: Option<Succession>,
 }
 
@@ -436,7 +438,7 @@ impl Engine {
             Directive::SaveLastOutput => self.execution.begin_saving(),
             Directive::HoldCommands => self.execution.placement_mut().add_remnant(Remnant::EarlierRoot, &[]),
             Directive::LetCommandsStart => self.execution.placement_mut().remove_remnant(Remnant::EarlierRoot),
-            Directive::CloseJobs => execution::Jobs::close(&mut self.execution),
+            Directive::CloseJobs(failed) => execution::Jobs::close(&mut self.execution, &failed),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),
             Directive::StopCommands => self.stop_commands(),
@@ -479,6 +481,11 @@ impl Engine {
     /// Root only: how `main` has ended, while `finally` is still to start.
     pub fn outcome_before_finally(&self) -> Option<&Outcome> {
         self.coordinator.as_ref()?.outcome_before_finally()
+    }
+
+    /// Root only: how `main` has failed, if no later root may go back into it unasked. The journal may not have it yet.
+    pub fn standing_failure(&self) -> Option<&Outcome> {
+        self.coordinator.as_ref()?.standing_failure()
     }
 
     /// Root only, once it will never be driven again: what to journal so that the next root needn't outwait its engines.
@@ -538,7 +545,7 @@ impl Engine {
             coordinator.end_run(outcome);
         } else if self.life == Life::Running {
             let is_saving = self.execution.may_have_output_to_save();
-            self.tell_root(ToRoot::Fail(outcome));
+            self.tell_root(ToRoot::Fail(outcome.into()));
             if is_saving {
                 self.execution.begin_saving();
             } else {
