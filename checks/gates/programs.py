@@ -93,7 +93,7 @@ ENDS = [
 # For a sink, which saves the same file.
 SAVES = 'bytes("") | write("deployed", after: [c])'
 PARTS = [
-    f"let all = {{ sh(SLOW, env: E); (c: sh(\"true\").status, n: 1) }}; let c = all.c; {SAVES}",
+    f'let all = {{ sh(SLOW, env: E); (c: sh("true").status, n: 1) }}; let c = all.c; {SAVES}',
     f"let c = {{ sh(BAD, env: E) | text() | to_int(); 0 }}; {SAVES}",
     f"let c = range(2) | each(n => {{ sh(SLOW, env: E); n }}) | first(); {SAVES}",
     f'let c = {{ sh(SLOW, env: E); sh("true").status }}; {SAVES}',

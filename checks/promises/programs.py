@@ -132,7 +132,9 @@ class Generator:
 
     def builtin(self, scope: Scope) -> Stream:
         a, b, n = self.leaf(scope), self.leaf(scope), self.random.choice([1, 3, 700])
-        unzstd, untar = (f"{it}_beside({self.beside(scope)})" if self.has_once else f"{it}()" for it in ("unzstd", "untar"))
+        unzstd, untar = (
+            f"{it}_beside({self.beside(scope)})" if self.has_once else f"{it}()" for it in ("unzstd", "untar")
+        )
 
         def pairs(frame: Frame) -> bytes:
             both = zip(a.value(frame).splitlines(), b.value(frame).splitlines(), strict=False)
