@@ -43,7 +43,8 @@ pub fn check_not_moved(state: &Path) -> Result {
 /// two sees the other.
 pub fn hold(place: &Place, state: &Path, store: &Store, options: &Options) -> Result {
     check_not_superseded(place, false)?;
-    let is_a_copy = store.has_seal().and_then(|it| Ok(it && store.is_a_copy(false)?)).map_err(offshoot_run::Error::of_fault)?;
+    let is_a_copy =
+        store.has_seal().and_then(|it| Ok(it && store.is_a_copy(false)?)).map_err(offshoot_run::Error::of_fault)?;
     if let Some(why) = group::doubt(&place.group, &options.again).filter(|_| place.is_in_doubt || is_a_copy) {
         return Err(Error::invalid(why));
     }

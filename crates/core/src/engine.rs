@@ -117,11 +117,6 @@ impl Engine {
         self.coordinator().allow_parking(comeback);
     }
 
-    /// For a new root whose state is known to be a copy. After an error it must be dropped.
-    pub fn check_copy_may_publish(&self) -> Result<(), String> {
-        self.coordinator.iter().try_for_each(|it| it.check_copy_may_publish(self.execution.checkpoints()))
-    }
-
     pub fn leases(&self) -> crate::Leases {
         self.execution.placement().leases()
     }

@@ -19,9 +19,11 @@ fn start(record: &[u8]) -> Result<Engine, String> {
     let settings = Settings {
         again: Vec::new(),
         is_state_a_copy: false,
+        is_seal_broken: false,
         machine_life: None,
         has_outside_orchestrator: false,
         step_seed: [0; 32],
+        root_seed: 0,
         fence: None,
         request: None,
         single: true,

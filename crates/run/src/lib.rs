@@ -27,7 +27,7 @@ pub mod term;
 
 pub use briefing::{Briefing, KeptTurn};
 pub use error::{Error, Reason};
-pub use local_commands::local_command;
+pub use local_commands::{has_effects, local_command};
 pub use offshoot_custody::{Cause, Refusal};
 pub use options::{GivenOptions, Options, parse_log_limit, parse_memory};
 pub use outcome::{Ending, cause_of, is_interrupted};

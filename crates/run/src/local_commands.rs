@@ -22,3 +22,10 @@ pub fn local_command(program: &Program) -> Option<String> {
     }
     None
 }
+
+/// Whether it has a `once` or `live` command.
+pub fn has_effects(program: &Program) -> bool {
+    use offshoot_graph::CommandOption::{Live, Once};
+    let mut ops = program.graphs.iter().flat_map(|graph| &graph.nodes).map(|node| &node.op);
+    ops.any(|op| matches!(op, Op::Command(it) if it.has(Once) || it.has(Live)))
+}

@@ -215,8 +215,10 @@ impl Scenario {
         let settings = Settings {
             again: Vec::new(),
             is_state_a_copy: false,
+            is_seal_broken: false,
             has_outside_orchestrator: !seed.is_multiple_of(16),
             step_seed: [0; 32],
+            root_seed: 0,
             fence: None,
             request: None,
             single: dice.percent(2),

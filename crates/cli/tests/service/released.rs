@@ -202,7 +202,8 @@ fn assert_prints_its_rest(name: &str) {
     let place = Service::stopped();
     restore(name, &place.path("run"));
     let printed = std::fs::File::create(place.path("printed")).unwrap();
-    let output = place.offshoot(&["resume", "run/state", "--again=stdout", "--lease=1s"]).stdout(printed).output().unwrap();
+    let output =
+        place.offshoot(&["resume", "run/state", "--again=stdout", "--lease=1s"]).stdout(printed).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let [printed, rest] = ["printed", "run/rest"].map(|file| std::fs::read(place.path(file)).unwrap());
     assert!(printed == rest, "{name}");

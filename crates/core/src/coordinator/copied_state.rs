@@ -1,8 +1,8 @@
 //! A copied state can't know what its original has published. A new attempt of an unrepeatable command could end up beside the
 //! original's, so a copy that would publish one starts nothing unasked.
 
+use super::Coordinator;
 use super::once::advice;
-use super::{Coordinator, Stage};
 use crate::checkpoints::CheckpointStore;
 use crate::plan::{Contents, Plan, PlanId, Step, bodies, reads};
 use offshoot_graph::Op;
@@ -25,8 +25,8 @@ fn publishes_attempts(plan: &Plan, step: &Step) -> bool {
 }
 
 impl Coordinator {
-    pub fn check_copy_may_publish(&self, checkpoints: &CheckpointStore) -> Result<(), String> {
-        if !self.settings.is_state_a_copy || !matches!(self.stage, Stage::Main { .. }) {
+    pub(super) fn check_copy_may_publish(&self, checkpoints: &CheckpointStore) -> Result<(), String> {
+        if !self.settings.is_seal_broken {
             return Ok(());
         }
         let mut left = Unfinished::default();

@@ -23,7 +23,7 @@ const LIVE_DELIVERY: Time = Time::from_millis(500);
 const REASON_BYTES_MAX: usize = 8 << 10;
 const FINALLY_PLAN: PlanId = 1;
 /// No step of `main` has this number, so the checkpoints of `finally` are apart from its.
-const FINALLY_STEP: u64 = u32::MAX as u64;
+pub(crate) const FINALLY_STEP: u64 = u32::MAX as u64;
 
 /// `main` is ending, and what its `once` and `live` commands have given is being saved.
 #[derive(Default)]

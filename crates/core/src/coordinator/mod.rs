@@ -24,6 +24,8 @@ mod standing;
 mod suspects;
 mod validation;
 
+pub(crate) use ending::FINALLY_STEP;
+
 use crate::checkpoints::{CheckpointStore, Path};
 use crate::deadlines::Deadlines;
 use crate::execution::Plans;
@@ -199,6 +201,9 @@ impl Coordinator {
             bytes_redone: 0,
         };
         let checkpoints = coordinator.replay(run.records, checkpoints)?;
+        if ended.is_none() {
+            coordinator.check_copy_may_publish(&checkpoints)?;
+        }
         coordinator.outwait_earlier_root();
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}

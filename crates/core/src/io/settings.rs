@@ -30,10 +30,14 @@ pub struct Settings {
     pub again: Vec<String>,
     /// The journal is from a copy of the run's state, so any of those commands may have started without its knowledge.
     pub is_state_a_copy: bool,
+    /// It is one for certain, and doesn't only lack a seal, as most states of earlier releases do.
+    pub is_seal_broken: bool,
     /// Whether the orchestrator would outlive the root.
     pub has_outside_orchestrator: bool,
     /// Makes the ids of this run's steps differ from any other's.
     pub step_seed: [u8; 32],
+    /// The same for those of this root's `finally`. A copied state may count a root twice.
+    pub root_seed: u64,
     /// The run's number in its group.
     pub fence: Option<u64>,
     /// Tells one request to run or resume from the next, if several roots may start for it unasked. Failures stand

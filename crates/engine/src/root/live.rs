@@ -23,6 +23,7 @@ use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
 use offshoot_os::Stderr;
 use offshoot_run::Error;
 use offshoot_run::cache::PastFile;
+pub use offshoot_run::has_effects;
 use offshoot_run::term::Term;
 use offshoot_storage::Store;
 use offshoot_treatment::Fault;
@@ -91,6 +92,7 @@ impl Live {
         root.store.check_commits_out_in(folder.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
         settings.has_outside_orchestrator = !matches!(launch.orchestrator, Orchestrator::Local(_));
+        settings.root_seed = offshoot_os::random_id();
         let has_effects = has_effects(&program);
         let was_sealed = root.store.has_seal().map_err(Error::of_fault)?;
         if has_effects
@@ -102,6 +104,7 @@ impl Live {
         {
             let is_a_copy = offshoot_s3::limits::within(settings.timeout, || root.store.is_a_copy(has_effects));
             settings.is_state_a_copy = is_a_copy.map_err(Error::of_fault)?;
+            settings.is_seal_broken = was_sealed && settings.is_state_a_copy;
         }
 
         let driver = Driver::new(&folder, root.store(), memory_bytes);
@@ -227,10 +230,6 @@ impl Live {
             }),
         };
         let mut core = Engine::root(setup, run, offshoot_os::now())?;
-        // Earlier releases left most states without a seal, and those are seldom copies.
-        if was_sealed {
-            core.check_copy_may_publish()?;
-        }
         if may_be_resumed {
             core.allow_parking(launch.kept_turn.map(|turn| turn.comeback));
         }
@@ -610,10 +609,6 @@ fn mark_as_begun(root: &Root, must_be_known: bool) -> Result<(), Error> {
         }
     };
     mark().map_err(cannot("write in the state folder"))
-}
-
-pub fn has_effects(program: &Program) -> bool {
-    has_command_with(program, &[CommandOption::Once, CommandOption::Live])
 }
 
 fn has_command_with(program: &Program, options: &[CommandOption]) -> bool {

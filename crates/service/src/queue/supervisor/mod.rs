@@ -165,7 +165,7 @@ impl Supervisor {
         }
         let (queue, edition) = (self.queue.clone(), self.row.edition);
         let submission = persist(|| queue.submission(&self.row.run.id)).await.unwrap_or_default();
-        blocking(move || Ok(offshoot_engine::has_effects(&compile(&submission, edition, &queue.registry)?)))
+        blocking(move || Ok(offshoot_run::has_effects(&compile(&submission, edition, &queue.registry)?)))
             .await
             .unwrap_or(true)
     }
