@@ -58,11 +58,10 @@ impl<'a> Homing<'a> {
     /// Whether the next item must wait to be joined. The node is then woken.
     pub fn holds_up_join(&mut self) -> bool {
         let (execution, id) = (&mut *self.execution, self.id);
-        if !(is_full(execution) || execution.streams.is_shelf_crowded()) || !has_room(execution) {
-            return false;
-        }
+        let is_short = (is_full(execution) || execution.streams.is_shelf_crowded()) && has_room(execution);
         let (now, lineage) = (execution.now, lineage_of(&mut execution.nodes[id]).expect("it is running"));
-        let waits = lineage.awaits_oldest(&mut execution.streams);
+        let waits = is_short && lineage.awaits_oldest(&mut execution.streams);
+        lineage.holds_up_join = waits;
         if waits && lineage.review_at <= now {
             lineage.review_at = now + REVIEW_INTERVAL;
             execution.set_alarm(now + REVIEW_INTERVAL, id);

@@ -38,6 +38,7 @@ impl Execution {
         let ports = self.nodes[id].outs.len();
         // Joining a linked item opens it, and it is stowed again only when the node next runs.
         let batch = if self.is_linked(id) { self.limits.work_bytes / WORK_BYTES_A_JOIN + 1 } else { u64::MAX };
+        self.each(id).lineage.holds_up_join = false;
         let end_of_batch = self.each(id).head.saturating_add(batch);
         while self.each(id).head < self.each(id).end().min(end_of_batch) && self.may_join_head(id) {
             if Homing::of(self, id).holds_up_join() {

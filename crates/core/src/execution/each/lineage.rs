@@ -60,7 +60,8 @@ pub(super) struct Lineage {
     /// What each of the oldest takes whose chunks have been sent for, and the sum.
     homing: VecDeque<u64>,
     homing_bytes: u64,
-    /// When a join that waits for those looks again.
+    /// Whether the join waits for those, and when it looks again.
+    pub holds_up_join: bool,
     pub review_at: Time,
     /// Items from the head on that count as done, and wait for a place to run again.
     lost: BTreeSet<u64>,

@@ -5,7 +5,7 @@ use crate::checkpoints::{self, End, Pos};
 use crate::execution::Execution;
 use crate::execution::Producer;
 use crate::execution::hand_offs::pool_owner;
-use crate::execution::{Consumer, FrameId, NodeId, Parent};
+use crate::execution::{Consumer, FrameId, NodeId, Parent, State};
 use crate::plan::Contents;
 use crate::streams::{Next, Part, ReaderId, Reading, Remaking, StreamId, Streams};
 use bytes::Bytes;
@@ -84,9 +84,12 @@ impl Execution {
         }
     }
 
-    /// Whether a reader downstream is what keeps items from being joined. One that has yet to start may prove fast.
+    /// Whether a reader downstream is what keeps items from being joined, or chunks that are [coming home](super::homing).
+    /// A reader that has yet to start may prove fast.
     pub(super) fn is_held_back(&self, id: NodeId) -> bool {
-        self.nodes[id].outs.iter().any(|&out| self.streams.held_by(out).is_some() && !self.streams.has_unsought(out))
+        let is_full = |&out: &StreamId| self.streams.held_by(out).is_some() && !self.streams.has_unsought(out);
+        matches!(&self.nodes[id].state, State::Each(each) if each.lineage.holds_up_join)
+            || self.nodes[id].outs.iter().any(is_full)
     }
 
     fn next_item(&mut self, id: NodeId) -> bool {
