@@ -42,3 +42,19 @@ A crowded shelf takes later items as bytes, which are too many for a transcript.
 A lost item is parked, like one that has waited for its sink, so memory and the spool go to the item that it waits for. That wasn't enough: in 1 of 1,500 seeds
 the later items of a search waited to hear whether they were needed. So the last of them gives way if none has worked for a lease. Giving way at once would need no
 timer, but would cost a running command with each loss.
+
+## Figures
+
+One trial each, on debug builds and a machine with a load of about 100. So the counts mean something, and the times little.
+
+| Trial | Before | After |
+|---|---|---|
+| Two stages of 3,000 items, with a builder killed every 100 commands | `main` started anew twice, and hung | Right, after 76 kills |
+| One kill at 1,300 of 1,500 builds, at 64 MiB | 783 to 1,056 ran again | 54 |
+| One kill at 3,500 of 4,000 builds of 20 kB, at 64 MiB | | 29 ran again, and the root's peak was 44 MiB |
+| One kill at 7,000 of 8,000 such builds, at 96 MiB | | 21 ran again, and its peak was 76 MiB |
+| No fault, 1,500 builds and 100 packs, twice each in turn: the root's processor time and peak | 6.4 and 3.6 s, 169 and 159 MiB | 4.6 and 4.5 s, 172 and 165 MiB |
+
+8,000 builds of 100 or 300 kB at 64 MiB didn't get as far as their kill, before or after. From about 2,000 on the root is swamped by items that return their
+files, or short of memory, which are [finished-items-swamp-root](bugs/finished-items-swamp-root.md) and [saved-log-stalls-wide-link](bugs/saved-log-stalls-wide-link.md) by their
+profiles. A narrowed width used to hide part of that: with the log saved, no command now ended for over 30 s in two trials, where the old build crawled at 4 a second.
