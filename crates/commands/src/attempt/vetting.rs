@@ -27,7 +27,7 @@ impl Attempt {
     /// Call it before the first program starts.
     pub(super) async fn count_stop_signals(&self) -> Step<()> {
         if self.is_trusted_early() && self.spec.has_reader() {
-            _ = self.stop_signals.set(self.guard.stop_signals().await?);
+            _ = self.stop_signals.set(self.account.stop_signals().await?);
         }
         Ok(())
     }
@@ -43,7 +43,7 @@ impl Attempt {
         {
             _ = (self.voided.set(outcome), self.abandoned.set(()));
         } else if let Some(&before) = self.stop_signals.get()
-            && Box::pin(self.guard.stop_signals()).await != Ok(before)
+            && Box::pin(self.account.stop_signals()).await != Ok(before)
         {
             _ = self.voided.set(CommandOutcome::Lost);
         }

@@ -33,11 +33,22 @@ struct Open {
     has_failed: bool,
     /// Once it has one, all of it has been killed.
     breach: Option<Breach>,
+    /// A stranger has asked all of its cgroup to stop.
+    was_signalled: bool,
 }
 
 impl Open {
     fn new(cgroup: Cgroup, limits: Limits) -> Self {
-        Self { cgroup, limits, commands: 0, is_closed: false, is_brief: false, has_failed: false, breach: None }
+        Self {
+            cgroup,
+            limits,
+            commands: 0,
+            is_closed: false,
+            is_brief: false,
+            has_failed: false,
+            breach: None,
+            was_signalled: false,
+        }
     }
 }
 
@@ -58,6 +69,14 @@ impl Accounts {
 
     pub fn note_brief(&mut self, tag: u64) {
         self.open.entry(tag).and_modify(|open| open.is_brief = true);
+    }
+
+    pub fn note_signal(&mut self, tag: u64) {
+        self.open.entry(tag).and_modify(|open| open.was_signalled = true);
+    }
+
+    pub fn was_signalled(&self, tag: u64) -> bool {
+        self.open.get(&tag).is_some_and(|open| open.was_signalled)
     }
 
     pub fn has_standbys(&self) -> bool {

@@ -130,6 +130,15 @@ impl OpenAccount {
         Ok(())
     }
 
+    /// How often its guard or all of its cgroup has been signalled to stop, at some time after this call.
+    pub async fn stop_signals(&self) -> Result<u32, CommandOutcome> {
+        let (guard, account) = (&self.listener.guard, self.listener.tag);
+        match guard.ask(|question| Request::CountStopSignals { account, question }, Vec::new()).next_report().await? {
+            Report::StopSignals(count) => Ok(count),
+            _ => Err(CommandOutcome::Lost),
+        }
+    }
+
     /// As of the end of its last command.
     pub async fn usage(&self) -> Option<Usage> {
         let mut reports = self.listener.reports.lock().await;
@@ -238,14 +247,6 @@ impl Guard {
 
     pub fn last_breach(&self) -> Option<Breach> {
         *lock(&self.last_breach)
-    }
-
-    /// How often it has been signalled to stop, at some time after this call.
-    pub async fn stop_signals(self: &Arc<Self>) -> Result<u32, CommandOutcome> {
-        match self.ask(|tag| Request::CountStopSignals { tag }, Vec::new()).next_report().await? {
-            Report::StopSignals(count) => Ok(count),
-            _ => Err(CommandOutcome::Lost),
-        }
     }
 
     /// Sends a request under a new tag, and listens for that.

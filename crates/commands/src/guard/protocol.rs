@@ -61,7 +61,8 @@ pub enum Request {
     },
     /// The answer is [`Report::StopSignals`].
     CountStopSignals {
-        tag: u64,
+        account: u64,
+        question: u64,
     },
 }
 

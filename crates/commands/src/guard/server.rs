@@ -266,6 +266,15 @@ impl Server {
         }
     }
 
+    /// The same for a shutdown that has reached a command's cgroup, and not yet the guard's.
+    fn heed_witness(&mut self, tag: u64) {
+        if let Some(command) = self.commands.get_mut(&tag).filter(|it| !it.lost && self.trees.was_signalled(tag)) {
+            command.lost = true;
+            self.accounts.note_signal(command.account);
+            self.starts_from = now() + SHUTDOWN_SPREAD;
+        }
+    }
+
     fn lease_is_over(&self) -> bool {
         self.lease.is_some_and(|until| now() >= until)
     }
@@ -323,6 +332,7 @@ impl Server {
             }
             Request::Look { tag, question } => {
                 self.note_exits();
+                self.heed_witness(tag);
                 self.end_if_refused(tag);
                 let liveness = match self.commands.get(&tag) {
                     Some(command) if command.lost => Liveness::Lost,
@@ -340,7 +350,12 @@ impl Server {
                 self.accounts.close(tag);
                 self.forget_if_closed(tag);
             }
-            Request::CountStopSignals { tag } => self.report(tag, Report::StopSignals(self.signals_seen)),
+            Request::CountStopSignals { account, question } => {
+                let own = self.commands.iter().filter(|(_, it)| it.account == account).map(|(&tag, _)| tag);
+                Vec::from_iter(own).into_iter().for_each(|tag| self.heed_witness(tag));
+                let count = self.signals_seen + u32::from(self.accounts.was_signalled(account));
+                self.report(question, Report::StopSignals(count));
+            }
         }
     }
 
@@ -363,13 +378,18 @@ impl Server {
             launch.container.map(|keeper| Entrance { keeper, is_sandbox: launch.is_sandboxed, folder: WORK_FOLDER });
         let (account, namespace) = (launch.account.tag, launch.mount_namespace.as_deref());
         let is_plain = entrance.is_none() && namespace.is_none();
-        let starting =
-            match self.accounts.take_standby(launch.account, |it| is_plain && it.could_run(launch.arguments.len())) {
-                Some(standby) => self.accounts.start_in_own(account, |_| self.trees.spawn_as(standby, tag, command))?,
-                None => {
-                    self.accounts.start(launch.account, |it| self.trees.spawn(tag, command, it, namespace, entrance))?
+        let starting = match self
+            .accounts
+            .take_standby(launch.account, |it| is_plain && launch.is_brief && it.could_run(launch.arguments.len()))
+        {
+            Some(standby) => self.accounts.start_in_own(account, |_| self.trees.spawn_as(standby, tag, command))?,
+            None => self.accounts.start(launch.account, |cgroup| {
+                if !launch.is_brief {
+                    self.trees.add_witness(tag, cgroup);
                 }
-            };
+                self.trees.spawn(tag, command, cgroup, namespace, entrance).inspect_err(|_| self.trees.forget(tag))
+            })?,
+        };
         if launch.is_brief && is_plain {
             self.accounts.note_brief(account);
         }
@@ -413,7 +433,13 @@ impl Server {
         let (now, mut late) = (now(), Vec::new());
         for (&tag, command) in &mut self.commands {
             if command.brief_until.is_some_and(|until| until <= now) || command.is_ending() {
-                command.brief_until = None;
+                // A witness costs about as much as a brief command does, so such a one gets it late.
+                if command.brief_until.take().is_some()
+                    && !command.is_ending()
+                    && let Some(cgroup) = self.accounts.cgroup(command.account)
+                {
+                    self.trees.add_witness(tag, cgroup);
+                }
                 late.extend(command.unreported_pid.take().map(|pid| (tag, pid)));
             }
         }
@@ -457,6 +483,10 @@ impl Server {
         self.trees.survey();
         self.judge_leftovers(now);
         let ending: Vec<_> = self.commands.iter().filter_map(|(&tag, command)| Some((tag, command.kill_at?))).collect();
+        for &(tag, _) in &ending {
+            self.heed_witness(tag);
+            self.trees.dismiss_witness(tag);
+        }
         // A process that has shed its tag could be any command's, so it goes with the last.
         let all_due = ending.len() == self.commands.len() && ending.iter().all(|&(_, kill_at)| kill_at <= now);
         let strays_remain = all_due && self.trees.kill_strays();
@@ -464,7 +494,7 @@ impl Server {
         for (tag, kill_at) in ending {
             let gone = self.trees.is_gone(tag);
             let command = self.commands.get_mut(&tag).expect("it is ending");
-            let strays_remain = strays_remain || occupied.contains(&command.account);
+            let strays_remain = strays_remain || occupied.contains(&command.account) || self.trees.has_witness(tag);
             if !command.unsignalled.is_empty() && kill_at.saturating_sub(now) < command.grace / 2 {
                 let idle =
                     command.unsignalled.take_idle(&self.trees.survivors(tag, &command.pipes).unwrap_or_default());

@@ -175,3 +175,22 @@ fn nothing_is_given_after_a_write_to_a_shared_file_that_keeps_its_outline() {
     assert!(matches!(&outcome, Trouble(why) if why.contains("`given/deep/a` has been changed")), "{outcome:?}");
     assert_eq!(record.outputs[2], []);
 }
+
+#[test]
+#[ignore = "needs root and cgroups"]
+fn a_shutdown_that_has_yet_to_reach_the_guard_voids_what_it_cuts_short() {
+    let (bench, (_folder, notes)) = (Bench::new(), notes());
+    let script = r#"trap 'echo cut; exit 0' TERM
+        echo "$(findmnt -nfo TARGET -t cgroup2)$(sed -n 's/^0:://p' /proc/self/cgroup)" > "$NOTES/group"
+        while :; do sleep .05 || :; done"#;
+    bench.runner.spawn(1, CommandSpec { repeatable: true, ..notes.sh(script) });
+    let group = notes.read("group");
+    // Any other group has strangers in it.
+    let parent = std::path::Path::new(&group).parent().and_then(|it| it.file_name()).unwrap_or_default();
+    assert!(parent.to_string_lossy().starts_with("offshoot-"), "{group}");
+    for pid in std::fs::read_to_string(group + "/cgroup.procs").unwrap().lines() {
+        _ = offshoot_os::terminate_process(pid.parse().unwrap());
+    }
+    let (outcome, record) = bench.finish(1, vec![]);
+    assert_eq!((outcome, record.stdout().as_str()), (Lost, ""));
+}

@@ -84,7 +84,7 @@ impl Saver {
     async fn vet(&self) -> io::Result<()> {
         self.attempt.check_inputs(true).await.map_err(|_| io::Error::other("its shared files may have changed"))?;
         self.attempt.account.check().await.map_err(|_| io::Error::other("its attempt is void"))?;
-        match self.attempt.guard.stop_signals().await == Ok(self.stop_signals) {
+        match self.attempt.account.stop_signals().await == Ok(self.stop_signals) {
             true => Ok(()),
             false => Err(io::Error::other("a shutdown may have cut it short")),
         }

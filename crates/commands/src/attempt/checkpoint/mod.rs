@@ -101,7 +101,7 @@ impl Saver {
         }
         _ = attempt.checkpointing.transcripts.set(transcripts.each_ref().map(Arc::downgrade));
         Ok(Some(Box::new(Self {
-            stop_signals: attempt.guard.stop_signals().await?,
+            stop_signals: attempt.account.stop_signals().await?,
             attempt: attempt.clone(),
             session,
             masked_stderr: masked.map(|masked| Arc::new(masked.into())),

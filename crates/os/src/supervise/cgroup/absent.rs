@@ -108,6 +108,11 @@ impl Cgroup {
         None
     }
 
+    #[cfg(unix)]
+    pub(in crate::supervise) fn start_witness(&self) -> Option<rustix::process::Pid> {
+        None
+    }
+
     pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {
         None
     }
@@ -142,6 +147,11 @@ impl Cgroup {
     pub(in crate::supervise) fn freezable(&self) -> std::collections::HashSet<i32> {
         Default::default()
     }
+}
+
+#[cfg(unix)]
+pub fn has_witnessed_stop(_witness: rustix::process::Pid) -> bool {
+    false
 }
 
 pub fn may_freeze_commands() -> bool {

@@ -9,6 +9,7 @@ mod roll;
 mod spawn;
 mod vfork;
 mod waiting;
+mod witness;
 
 pub use allotment::Allotment;
 pub use attempt::Cgroup;
@@ -18,6 +19,7 @@ pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 pub use vfork::{Birth, Spawners};
 pub use waiting::WaitingChild;
+pub use witness::has_witnessed_stop;
 
 use super::CgroupError;
 use std::fs::{self, File};
