@@ -1,7 +1,8 @@
 # emit-declaration-races
 
 Status: open
-Part: 3
+Class: B
+Group: 4
 Summary: A command declares each segment, and removes it two seconds later to save room. Its engine pauses for 4 s, within the lease, so the file is gone before it is linked, and the step fails.
 
 - **Found by** a model.

@@ -1,6 +1,9 @@
 # false-end-if-guards-child-killed
 
-Status: limit
+Status: open
+Class: A
+Group: 4
+Summary: If an engine, its guard and its sweeper get SIGKILL together, a program that has left its command's process group, as under `timeout`, may take half of its input for the whole.
 
 - **Found by** a model.
 - **How it showed.** An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of
@@ -15,5 +18,6 @@ Status: limit
   such rights no fix is possible, since any holder can be killed too.
 - **Mind.** in a PID namespace a command's `$$` is no longer the machine's number for it. That breaks pid files, and cases
   that signal a command by it, such as `sh-substitution-sigterm`.
-- **Why it stays.** A pipe ends cleanly once all its writers are killed, and any writer can be. A socket would report the cut, but `/dev/stdin` can't open one.
+- **Without such rights.** A pipe ends cleanly once all its writers are killed, and any writer can be. A socket would report the cut, but `/dev/stdin` can't open one.
 - **Offered.** `files`, which are whole before the command starts.
+- **Test.** `checks/open-bugs/tests/false-end-if-guards-child-killed`, which is expected to fail.

@@ -1,17 +1,17 @@
 # shutdown-exit-zero-is-result
 
-Status: limit
+Status: fixed
+Class: A
+Group: 4
 
 - **Found by** a model.
-- **How it showed.** A shutdown signals a command half a second before its guard and engine. The command exits with 0 on
-  SIGTERM, and its cut output is saved and cached.
-- **Likely cause.** crates/commands/src/guard/server.rs:31. Only a death by SIGTERM is held back for the guard's own signal,
-  and only for 0.3 s.
-- **Elsewhere.** any outside SIGTERM to such a command alone.
-- **Tried.** Comparing what a parent sees of `exit 0` with and without a handled SIGTERM, on Linux. The answer of `waitid`, the
-  pending signals in `/proc` and `ru_nsignals` are the same.
-- **A fix to try.** no whole fix is possible without tracing the command's signals, since its exit looks like any other. It
-  can be narrowed: drop a result that is neither acknowledged nor cached if the guard is signalled soon after, at the cost of
-  a wait.
-- **Why it stays.** The command itself reported success for cut work, and no timer could tell that from whole work.
-- **Offered.** The units in `deploy/systemd` signal only the agent.
+- **How it showed.** A shutdown signalled a command half a second before its guard. The command exited with 0 on SIGTERM, and its
+  cut output was saved and cached.
+- **Cause.** Only the guard's own signal voided a result, and the guard is in another cgroup.
+- **Fix.** An idle process, `osh-witness`, is born in the cgroup just before the command, with every signal blocked. systemd signals
+  a group's processes from the oldest on. The guard reads its pending signals before any result counts: at the end, before early
+  output, at a worker's answer and at a checkpoint.
+- **Left.** [unwitnessed-exit-zero-is-result](unwitnessed-exit-zero-is-result.md). The first case signalled the command alone,
+  which no shutdown does, and is now that entry's test.
+- **Cost.** One more process for each command. See [the rule](../rule-whole-results.md).
+- **Test.** `a_shutdown_that_has_yet_to_reach_the_guard_voids_what_it_cuts_short`, in `crates/commands`.

@@ -1,7 +1,8 @@
 # worker-unended-label-fails-next
 
 Status: open
-Part: 3
+Class: C
+Group: 4
 Summary: A `worker` that prints text with no newline that ends in a blank or a separator, such as `waiting... `, fails the next item.
 
 - **Found by** a model, as what remains after the fix of
