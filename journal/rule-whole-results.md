@@ -26,6 +26,20 @@ Only the chosen ones were built. The others were ruled out by reasoning.
   pending signal shows as soon as it is sent. It is in the cgroup and not the process group, which `timeout` and `kill 0` signal.
   It shares no memory with the guard, since the kernel would then kill both for the command's excess.
 
+## What the witness costs
+
+1,000 items that each pipe a byte through `cat`, four at a time, on a debug build and a machine with a load of about 90, three runs
+each in turn:
+
+| | Seconds | Processor seconds |
+|---|---|---|
+| Without | 3.6, 4.1, 2.9 | 3.9, 4.3, 3.7 |
+| With | 6.5, 5.8, 3.8 | 5.6, 5.6, 5.2 |
+
+That is about 1.5 ms of processor time for each command. One that is expected to be [brief](brief-commands.md) has no witness until it
+turns out not to be. To save the rest, a witness could stay in a cgroup that is used again, but then no group is ever empty, which
+the guard goes by. That wasn't tried.
+
 ## Not done
 
 `emit` has no moment at which the command waits, so a file that changes between its declaration and its link can't be told
