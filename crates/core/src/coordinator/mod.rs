@@ -7,6 +7,7 @@ mod commands;
 mod copy_rate;
 mod dormancy;
 mod ending;
+mod failures;
 mod images;
 mod ledger;
 mod losses;
@@ -18,6 +19,7 @@ mod reprieves;
 mod requests;
 mod room;
 mod roster;
+mod standing;
 mod suspects;
 mod validation;
 
@@ -65,8 +67,8 @@ pub(crate) enum Directive {
     /// As [`FromRoot::SaveLastOutput`].
     SaveLastOutput,
     StopMain,
-    /// The program has failed, so tell of the jobs that had finished.
-    CloseJobs,
+    /// The program has failed at these steps, so tell of the jobs that had finished.
+    CloseJobs(Vec<String>),
     /// Those of an earlier root may still run.
     HoldCommands,
     LetCommandsStart,
@@ -112,6 +114,9 @@ pub(crate) struct Coordinator {
     stage: Stage,
     /// The failure that ends `main`, and until when finished work may be settled first.
     failure: Option<(Outcome, Time)>,
+    /// How `main` has failed, if that is for good.
+    standing_failure: Option<Outcome>,
+    failures: failures::Failures,
     saving: Option<ending::Saving>,
     /// When the stage's time is up.
     deadline: Option<Time>,
@@ -140,7 +145,8 @@ impl Coordinator {
     pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
         let mut broker = Broker::new(settings.policy.clone(), quiet_time(settings.lease), me.id, run.seed);
-        if !settings.single && run.ended.is_none() {
+        let ended = standing::recall(run.last_ending.as_ref(), settings.request, run.ended);
+        if !settings.single && ended.is_none() {
             broker.forecast(now, run.forecast);
         }
         let checkpoints = CheckpointStore::new(&setup.settings.limits, setup.archive.clone());
@@ -179,6 +185,8 @@ impl Coordinator {
             lost_in_silence: Deadlines::default(),
             orphans_until: None,
             failure: None,
+            standing_failure: None,
+            failures: Default::default(),
             orphans: orphans::Orphans::new(run.succession),
             images: images::Images::default(),
             parking: parking::Parking::default(),
@@ -194,9 +202,12 @@ impl Coordinator {
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}
         coordinator.review_patience(false);
-        match run.ended {
+        match ended {
             Some(outcome) => coordinator.start_ended(outcome),
-            None => coordinator.start_main(),
+            None => {
+                coordinator.forget_ending(run.last_ending.as_ref());
+                coordinator.start_main();
+            }
         }
         Ok((coordinator, checkpoints))
     }
@@ -354,7 +365,7 @@ impl Coordinator {
                     self.tell(from, FromRoot::Gone(engines));
                 }
             }
-            ToRoot::Fail(outcome) => self.end_run(outcome),
+            ToRoot::Fail(outcome) => self.end_run(*outcome),
             ToRoot::Report { query, buffered_bytes, spooled_bytes, holds_failure, parts } => {
                 self.on_report(from.id, query, (buffered_bytes, spooled_bytes), holds_failure, parts);
             }
@@ -372,6 +383,7 @@ impl Coordinator {
     pub fn on_saved(&mut self, id: u64) {
         self.admit_if_saved(id);
         self.announce_if_spent(id);
+        self.announce_jobs_if_saved(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains(to.id))
         {
