@@ -28,6 +28,7 @@ pub use offshoot_sinks::piped::{PipeReader, hand_pipe_over};
 pub use offshoot_sources::git::remote as git;
 pub use offshoot_state::enclosure::Remark;
 pub use offshoot_state::error::Error;
+pub use offshoot_state::error::fault_behind;
 pub use offshoot_state::events::{Observer, OutputEvent};
 pub use offshoot_state::folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use offshoot_state::mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};

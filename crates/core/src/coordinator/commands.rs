@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::wire::{Begun, FromRoot};
-use crate::{Action, CommandEnding, EngineId, Event, Finished, LogPlace, LogTail, Memo, Time};
+use crate::{Action, CommandEnding, EngineId, Event, FailedStep, FailureKind, Finished, LogPlace, LogTail, Memo, Time};
 use offshoot_graph::{Attachment, Findings, Usage};
 use std::collections::BTreeMap;
 
@@ -89,16 +89,17 @@ impl Coordinator {
         self.outbox.act(Action::Event(event));
     }
 
-    /// Adds the failures that came before this end, and that nothing else would name.
-    pub(super) fn with_failed_steps(&mut self, mut outcome: crate::Outcome) -> crate::Outcome {
-        for command in self.commands.values_mut().filter(|_| outcome.status != crate::Status::Succeeded) {
+    /// Those of the commands whose later steps are still running.
+    pub(super) fn add_failed_steps(&mut self, outcome: &mut crate::Outcome) {
+        for command in self.commands.values_mut() {
             if let Some(step) =
                 command.failed_step.take().filter(|_| outcome.message.len() < EXTENDED_MESSAGE_BYTES_MAX)
             {
-                outcome.message += &format!(". `{}/{step}` had failed too", command.name);
+                let step = format!("{}/{step}", command.name);
+                outcome.message += &format!(". `{step}` had failed too");
+                outcome.failures.push(FailedStep { step, kind: FailureKind::Own, exit_code: None });
             }
         }
-        outcome
     }
 
     /// It isn't the latest attempt if a duplicate or a replacement has started since.

@@ -3,10 +3,10 @@
 //! output, and a later one passes each stretch on only after it has been compared.
 
 use super::STREAMS;
+use crate::Outcome;
 use crate::checkpoints::{End, Pos, Update};
 use crate::execution::{Execution, NodeId};
 use crate::streams::StreamId;
-use crate::{Outcome, Status};
 use bytes::Bytes;
 use offshoot_graph::{CommandOutput, Node, Op};
 
@@ -116,7 +116,7 @@ impl Execution {
              with what it gave before: raise --spool",
             self.streams.spool_quota()
         );
-        self.fail(Outcome::of(&self.stream_name(out), Status::OverLimit, &message));
+        self.fail(Outcome::of_full_spool(&self.stream_name(out), &message));
     }
 
     /// For an attempt that has given all of its output.
