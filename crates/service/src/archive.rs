@@ -53,6 +53,7 @@ const KNOWN_ATTRIBUTES: [&str; 17] = [
     "SCHILY.ino",
     "SCHILY.nlink",
 ];
+const SECOND_NS: FileTime = 1_000_000_000;
 const GLOBAL_HEADER_BYTES_MAX: u64 = 1 << 20;
 /// That of a folder in a tree which holds nothing but the way to other outputs.
 pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
@@ -156,7 +157,7 @@ impl Packing {
             let file = source.symlink_metadata().map_err(about(source))?;
             let remark = self.remark_on(name, source, &file);
             let remark = REMARKS.iter().find(|(it, _)| Some(*it) == remark).map(|(_, comment)| comment);
-            append_comment(archive, comments.get(name).or(remark))?;
+            append_attributes(archive, comments.get(name).or(remark), file_identity(&file).modified_ns)?;
             let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
@@ -264,10 +265,10 @@ fn append_backed_up(
         (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
     for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
         let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
-        append_comment(archive, comments.get(name))?;
+        append_attributes(archive, comments.get(name), item.modified_ns)?;
         let mut header = tar::Header::new_gnu();
         header.set_mode(item.mode);
-        header.set_mtime(item.modified_ns.div_euclid(1_000_000_000).cast_unsigned());
+        header.set_mtime(item.modified_ns.div_euclid(SECOND_NS).cast_unsigned());
         header.set_uid(0);
         header.set_gid(0);
         header.set_size(*len);
@@ -289,8 +290,17 @@ fn append_backed_up(
     Ok(())
 }
 
-fn append_comment(archive: &mut tar::Builder<impl Write>, comment: Option<&&[u8]>) -> io::Result<()> {
-    comment.map_or(Ok(()), |&comment| archive.append_pax_extensions([("comment", comment)]))
+/// A header has only whole seconds, which don't tell `make` whether a source is newer than its product.
+fn append_attributes(
+    archive: &mut tar::Builder<impl Write>,
+    comment: Option<&&[u8]>,
+    time: FileTime,
+) -> io::Result<()> {
+    let (sign, seconds, fraction) =
+        (if time < 0 { "-" } else { "" }, (time / SECOND_NS).abs(), (time % SECOND_NS).abs());
+    let time = (fraction > 0).then(|| format!("{sign}{seconds}.{fraction:09}"));
+    let attributes = [("comment", comment.copied()), ("mtime", time.as_deref().map(str::as_bytes))];
+    archive.append_pax_extensions(attributes.into_iter().filter_map(|(key, value)| Some((key, value?))))
 }
 
 /// Empty if it has none.
@@ -494,7 +504,7 @@ fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<O
         return entry.unpack_in(folder).map(|_| None);
     }
     make_within(folder, path.parent().unwrap_or(folder)).map_err(about(&name))?;
-    let time = pax_time_of(&mut entry).map_err(about(&name))?.or(time_of(entry.header()));
+    let time = time_of(&mut entry).map_err(about(&name))?;
     let unpacked = entry.unpack(&path)?;
     // The library avoids the time 0. Some file systems have no times to set.
     _ = time.map(|time| offshoot_os::set_modified(&path, time));
@@ -509,18 +519,15 @@ fn make_within(top: &Path, folder: &Path) -> io::Result<()> {
     if existing == folder { Ok(()) } else { fs::create_dir_all(folder) }
 }
 
-/// It is in seconds, and may have a sign and a fraction.
-fn pax_time_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<FileTime>> {
+/// A pax time is in seconds, and may have a sign and a fraction.
+pub(crate) fn time_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<FileTime>> {
+    let in_header = entry.header().mtime().ok().and_then(|seconds| seconds.cast_signed().checked_mul(SECOND_NS));
     let attributes = entry.pax_extensions()?.into_iter().flatten().flatten();
-    let Some(time) = attributes.filter(|it| it.key_bytes() == b"mtime").last() else { return Ok(None) };
+    let Some(time) = attributes.filter(|it| it.key_bytes() == b"mtime").last() else { return Ok(in_header) };
     let text = String::from_utf8_lossy(time.value_bytes());
     let (seconds, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let nanoseconds = format!("{seconds}{fraction:0<9.9}").parse();
     nanoseconds.map(Some).map_err(|_| io::Error::other(format!("its time, `{text:.40}`, is out of range")))
-}
-
-pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
-    header.mtime().ok()?.cast_signed().checked_mul(1_000_000_000)
 }
 
 /// Fails unless the archive is whole. Says whether anything but zeros follows it.

@@ -87,7 +87,7 @@ impl Delivery {
                         let kind = if is_folder { FileKind::Folder } else { FileKind::File };
                         let mut header =
                             FileHeader::new(name[top.len()..].to_vec(), kind, entry.header().mode()? & 0o7777);
-                        header.notes.time = archive::time_of(entry.header());
+                        header.notes.time = archive::time_of(&mut entry)?;
                         times.truncate(header.path.iter().filter(|byte| **byte == b'/').count());
                         header.notes.folder_times = times.clone();
                         times.push(header.notes.time);
@@ -187,7 +187,7 @@ impl Delivery {
             if comment == SPARING_COMMENT {
                 check_only_grows(path, &staged)?;
             }
-            _ = archive::time_of(entry.header()).map(|time| offshoot_os::set_modified(&staged, time));
+            _ = archive::time_of(&mut entry)?.map(|time| offshoot_os::set_modified(&staged, time));
             // An old file's rights must not reach a hard link's other names.
             if file.is_some() || !is_plain_file(path) {
                 give_mode(&staged, path, !comment.is_empty())?;

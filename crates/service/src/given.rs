@@ -4,7 +4,6 @@
 //! which goes in the place of the link that leads out to it, or else under its last name.
 
 use crate::archive::{Packing, about, check_one_source};
-use offshoot_storage::confinement::destination;
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
@@ -46,7 +45,7 @@ impl Packing {
         for (name, way) in &packing.ways {
             packing.files.get(name).map_or(Ok(()), |other| check_one_source(name, way, other))?;
         }
-        packing.check_grafts_mislead_no_link(&here).map(|()| packing)
+        packing.check_grafts_have_no_namesake(&here).map(|()| packing)
     }
 
     /// A link in a graft has its place there, however the path to it is spelt.
@@ -90,18 +89,18 @@ impl Packing {
         Ok(at)
     }
 
-    /// A graft that has the name of something else here would take the links to that.
-    fn check_grafts_mislead_no_link(&self, here: &Path) -> io::Result<()> {
-        for (name, real) in &self.grafts {
-            let Some(other) = here.join(name).canonicalize().ok().filter(|other| other != real) else { continue };
-            let links = self.files.iter().filter(|(link, source)| !link.starts_with(name) && source.is_symlink());
-            if let Some((link, _)) = { links }.find(|(_, source)| destination(source).starts_with(&other)) {
-                let (name, link) = (name.display(), link.display());
-                let why = format!("it would arrive as `{name}`, and the link `{link}` means another of that name");
-                return Err(about(real)(io::Error::other(why)));
-            }
-        }
-        Ok(())
+    /// A graft would pass for anything else of its name here, in the program's paths and in links.
+    fn check_grafts_have_no_namesake(&self, here: &Path) -> io::Result<()> {
+        let has_namesake = |(name, real): &(&PathBuf, &PathBuf)| {
+            let other = here.join(name);
+            other.symlink_metadata().is_ok() && other.canonicalize().ok().as_ref() != Some(real)
+        };
+        let Some((name, real)) = self.grafts.iter().find(has_namesake) else { return Ok(()) };
+        Err(about(real)(io::Error::other(format!(
+            "it would arrive as `{}`, which here means another of that name. Make a link to it under a free name, and \
+             upload that",
+            name.display()
+        ))))
     }
 
     /// An absolute target becomes relative if it is in the working directory, or in a graft.

@@ -2,12 +2,14 @@
 //!
 //! Headers hold times, which differ in every checkout, so they go into an *index*. That is a zstd stream of records: a
 //! count of blocks as a little-endian `u64`, and the header that follows so many others. Those other blocks are the *bodies*,
-//! which are cut where their content says. Any block that looks like a header counts as one, which loses nothing.
+//! which are cut where their content says. Any block that looks like a header counts as one, which loses nothing. So do the
+//! pax attributes of an entry, which have the fraction of its time.
 
 use bytes::{Bytes, BytesMut};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 
 const BLOCK_BYTES: usize = 512;
+const TYPE_AT: usize = 156;
 const MAGIC_AT: usize = 257;
 /// A changed file costs about one part. Smaller ones would cost more requests, and a longer submission.
 const PART_BYTES_MIN: usize = 128 << 10;
@@ -26,7 +28,13 @@ pub fn split(
 ) -> io::Result<()> {
     let cutter = |is_index| Cutter { pending: BytesMut::new(), is_index, take };
     let index = BufWriter::new(zstd::Encoder::new(cutter(true), zstd::DEFAULT_COMPRESSION_LEVEL)?);
-    let mut splitter = Splitter { block: Vec::new(), blocks_since_header: 0, index, bodies: cutter(false) };
+    let mut splitter = Splitter {
+        block: Vec::new(),
+        blocks_since_header: 0,
+        has_attributes_next: false,
+        index,
+        bodies: cutter(false),
+    };
     write(&mut splitter)?;
     splitter.bodies.write_all(&splitter.block)?;
     splitter.bodies.cut_down_to(0)?;
@@ -36,6 +44,8 @@ pub fn split(
 struct Splitter<'a> {
     block: Vec<u8>,
     blocks_since_header: u64,
+    /// Ours fit in one block.
+    has_attributes_next: bool,
     index: BufWriter<zstd::Encoder<'static, Cutter<'a>>>,
     bodies: Cutter<'a>,
 }
@@ -46,7 +56,10 @@ impl Write for Splitter<'_> {
         self.block.extend_from_slice(&data[..taken]);
         if self.block.len() < BLOCK_BYTES {
             return Ok(taken);
-        } else if self.block[MAGIC_AT..].starts_with(b"ustar") {
+        }
+        let is_header = self.block[MAGIC_AT..].starts_with(b"ustar");
+        let announces_attributes = is_header && self.block[TYPE_AT] == tar::EntryType::XHeader.as_byte();
+        if std::mem::replace(&mut self.has_attributes_next, announces_attributes) || is_header {
             self.index.write_all(&std::mem::take(&mut self.blocks_since_header).to_le_bytes())?;
             self.index.write_all(&self.block)?;
         } else {

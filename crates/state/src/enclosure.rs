@@ -124,6 +124,13 @@ impl Resolver<'_> {
                         link.map_or_else(|| format!("a `..` {fault}"), |link| enclosure.objection(link, &fault))
                     );
                 }
+                Component::ParentDir if link.is_none() && self.at == enclosure.folder => {
+                    return Err(format!(
+                        "`{}` leads out of the run's own folder. What `--upload` takes from outside the working \
+                         directory arrives under its last name, so use that, or submit from a folder above",
+                        path.display()
+                    ));
+                }
                 Component::ParentDir => _ = self.at.pop(),
                 Component::CurDir => {}
                 _ => self.at.push(part),

@@ -2,7 +2,7 @@
 
 use super::Queue;
 use super::rows::{Key, Row};
-use crate::contents::Contents;
+use crate::contents::{Contents, DIGEST_FORM};
 use crate::model::{Run, Submission};
 use crate::outputs::Outputs;
 use crate::{Error, Result, blocking};
@@ -34,7 +34,7 @@ impl Queue {
         if new.parts().next().is_none()
             || new.origin.takes_any_upload
             || earlier.parts().eq(new.parts())
-            || digest.is_some() && digest == new.origin.upload_digest
+            || digest.as_ref().is_some_and(|it| it.starts_with(DIGEST_FORM)) && digest == new.origin.upload_digest
         {
             return Ok(());
         }
@@ -50,7 +50,9 @@ impl Queue {
             let downloaded = contents.remove_downloaded(&queue.contents_of_outputs(&run)?, &new.origin.downloads);
             let digest = match read(edition, &earlier) {
                 // The parts of a run that has succeeded expire before it does.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && digest.is_some() => digest,
+                Err(error) if error.kind() == io::ErrorKind::NotFound && digest.is_some() => {
+                    digest.map(|it| format!("{DIGEST_FORM}{}", it.trim_start_matches(DIGEST_FORM)))
+                }
                 earlier => Some(earlier.map_err(failed)?.without(&downloaded).digest()),
             };
             if digest == Some(contents.digest()) {

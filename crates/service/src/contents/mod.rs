@@ -1,14 +1,21 @@
-//! What an archive holds, without what differs from one checkout to the next: times, folders, `.git`, and modes but for
-//! the owner's right to run a file.
+//! What an archive holds, without what differs from one checkout to the next: times, folders, modes but for the owner's
+//! right to run a file, and [how Git stores a repository](repositories).
+
+mod repositories;
 
 use crate::archive::{self, plain};
 use bytes::Bytes;
 use offshoot_os::path_bytes;
+use repositories::Repositories;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
 const OWNER_EXECUTES: u32 = 0o100;
+/// How a digest starts. Earlier releases made theirs without this, and without anything of a `.git`.
+pub const DIGEST_FORM: &str = "2-";
+
+type Files = BTreeMap<PathBuf, (Kind, blake3::Hash)>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -17,15 +24,16 @@ enum Kind {
     Link,
 }
 
-pub struct Contents(BTreeMap<PathBuf, (Kind, blake3::Hash)>);
+pub struct Contents(Files);
 
 impl Contents {
     /// It blocks.
     pub fn read(parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<Self> {
-        let mut files = BTreeMap::new();
+        let (mut files, mut repositories) = (Files::new(), Repositories::default());
         archive::read(parts, |archive| {
             for entry in archive.entries()? {
                 let mut entry = entry?;
+                let name = plain(&entry.path()?);
                 let content = match entry.header().entry_type() {
                     tar::EntryType::Directory | tar::EntryType::XGlobalHeader => None,
                     tar::EntryType::Symlink => {
@@ -35,15 +43,15 @@ impl Contents {
                     _ => {
                         let kind =
                             if entry.header().mode()? & OWNER_EXECUTES == 0 { Kind::File } else { Kind::Executable };
-                        Some((kind, blake3::Hasher::new().update_reader(&mut entry)?.finalize()))
+                        let start = repositories.read_if_table(&name, entry.size(), &mut entry)?;
+                        Some((kind, blake3::Hasher::new().update(&start).update_reader(&mut entry)?.finalize()))
                     }
                 };
-                files.extend(Some(plain(&entry.path()?)).zip(content));
+                files.extend(Some(name).zip(content));
             }
             Ok(())
         })?;
-        files.retain(|name, _| !name.iter().any(|part| part == ".git"));
-        Ok(Self(files))
+        Ok(Self(repositories.reduce(files)))
     }
 
     pub fn digest(&self) -> String {
@@ -51,7 +59,7 @@ impl Contents {
         for (name, (kind, hash)) in &self.0 {
             hasher.update(path_bytes(name)).update(&[0, *kind as u8]).update(hash.as_bytes());
         }
-        hasher.finalize().to_string()
+        format!("{DIGEST_FORM}{}", hasher.finalize())
     }
 
     pub fn names(&self) -> impl Iterator<Item = &PathBuf> {

@@ -1,0 +1,106 @@
+//! What counts of a `.git`: where `HEAD` and the refs point, where its history is cut, and what is staged.
+//!
+//! Those name the objects, however they are packed. Logs, hooks and settings differ in every checkout.
+
+use super::{Files, Kind};
+use offshoot_os::path_from_bytes;
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+const PACKED_REFS: &str = "packed-refs";
+const INDEX: &str = "index";
+/// A larger table counts by its bytes, like one that isn't understood.
+const TABLE_BYTES_MAX: u64 = 64 << 20;
+/// Of SHA-1 and SHA-256.
+const ID_BYTES: [usize; 2] = [20, 32];
+
+/// What each table comes to, as files beside it.
+#[derive(Default)]
+pub struct Repositories(HashMap<PathBuf, Vec<(PathBuf, blake3::Hash)>>);
+
+impl Repositories {
+    /// Gives what it has read of the file.
+    pub fn read_if_table(&mut self, name: &Path, size: u64, file: &mut impl Read) -> io::Result<Vec<u8>> {
+        let mut content = Vec::new();
+        if (name.ends_with(PACKED_REFS) || name.ends_with(INDEX)) && size <= TABLE_BYTES_MAX && top_of(name).is_some() {
+            file.take(TABLE_BYTES_MAX).read_to_end(&mut content)?;
+            let meaning = match name.ends_with(INDEX) {
+                true if content.is_empty() => Some(Vec::new()),
+                true => ID_BYTES.iter().find_map(|&it| staged(&content, it)).map(|hash| vec![(INDEX.into(), hash)]),
+                false => loose_refs(&content),
+            };
+            self.0.extend(meaning.map(|meaning| (name.into(), meaning)));
+        }
+        Ok(content)
+    }
+
+    pub fn reduce(mut self, mut files: Files) -> Files {
+        let stored = Files::from_iter(files.extract_if(.., |name, _| top_of(name).is_some()));
+        for (name, &content) in &stored {
+            let Some((folder, part)) = top_of(name).and_then(|top| split(name, top, &stored)) else { continue };
+            match (part, self.0.remove(name)) {
+                (PACKED_REFS | INDEX, Some(meaning)) => {
+                    // A loose ref comes before a packed one.
+                    for (name, hash) in meaning {
+                        files.entry(folder.join(name)).or_insert((Kind::File, hash));
+                    }
+                }
+                ("HEAD" | "refs" | "reftable" | "shallow" | PACKED_REFS | INDEX, _) => {
+                    files.insert(name.clone(), content);
+                }
+                _ => {}
+            }
+        }
+        files
+    }
+}
+
+fn top_of(name: &Path) -> Option<&Path> {
+    name.ancestors().filter(|above| above.ends_with(".git")).last()
+}
+
+/// The folder of the repository, submodule or work tree that has this file, and the next part of its name.
+fn split<'a>(name: &'a Path, mut folder: &'a Path, stored: &Files) -> Option<(&'a Path, &'a str)> {
+    loop {
+        let part = name.strip_prefix(folder).ok()?.iter().next()?.to_str()?;
+        if !matches!(part, "modules" | "worktrees") {
+            return Some((folder, part));
+        }
+        let below = name.ancestors().take_while(|above| *above != folder);
+        folder = below.filter(|above| stored.contains_key(&above.join("HEAD"))).last()?;
+    }
+}
+
+/// Each has the hash that it would have as a file.
+fn loose_refs(packed: &[u8]) -> Option<Vec<(PathBuf, blake3::Hash)>> {
+    let lines = packed.split(|&byte| byte == b'\n').filter(|line| !matches!(line.first(), None | Some(b'#' | b'^')));
+    let loose = |line: &[u8]| {
+        let (id, name) = line.split_at(ID_BYTES.iter().map(|it| it * 2).find(|&at| line.get(at) == Some(&b' '))?);
+        let name = name.strip_prefix(b" ").filter(|name| name.starts_with(b"refs/"))?;
+        Some((path_from_bytes(name), blake3::Hasher::new().update(id).update(b"\n").finalize()))
+    };
+    lines.map(loose).collect()
+}
+
+/// The hash of the modes, ids, flags and names in an index of version 2 or 3, without what it knows of the disk.
+fn staged(index: &[u8], id_bytes: usize) -> Option<blake3::Hash> {
+    const MODE: std::ops::Range<usize> = 24..28;
+    const ID_AT: usize = 40;
+    const HAS_MORE_FLAGS: u16 = 0x4000;
+    const NAME_LENGTH: u16 = 0xfff;
+    let rest = index.strip_prefix(b"DIRC\0\0\0\x02").or(index.strip_prefix(b"DIRC\0\0\0\x03"))?;
+    let ((count, mut rest), mut hasher) = (rest.split_first_chunk()?, blake3::Hasher::new());
+    for _ in 0..u32::from_be_bytes(*count) {
+        let flags = u16::from_be_bytes(*rest.get(ID_AT + id_bytes..)?.first_chunk()?);
+        let name_at = ID_AT + id_bytes + if flags & HAS_MORE_FLAGS == 0 { 2 } else { 4 };
+        let length = rest.get(name_at..)?.iter().position(|&byte| byte == 0)?;
+        if length == 0 || length.min(NAME_LENGTH.into()) != usize::from(flags & NAME_LENGTH) {
+            return None;
+        }
+        hasher.update(&rest[MODE]).update(&rest[ID_AT..=name_at + length]);
+        rest = rest.get((name_at + length + 1).next_multiple_of(8)..)?;
+    }
+    // With this extension, further entries are in another file.
+    (!rest.starts_with(b"link")).then(|| hasher.finalize())
+}
