@@ -83,6 +83,11 @@ impl Remains {
         numbered(&offshoot_run::folder::local(state)).into_iter().filter_map(whole).collect()
     }
 
+    /// Whether any lacks the key that a success in object storage takes away, as those of 0.4.0 do.
+    pub fn is_any_plain(local_state: &Path) -> bool {
+        numbered(local_state).iter().any(|(_, folder)| !folder.join(KEY_URL).exists())
+    }
+
     pub fn surroundings(&self) -> io::Result<Surroundings> {
         Ok(serde_json::from_slice(&self.read(SURROUNDINGS)?)?)
     }
@@ -306,9 +311,9 @@ impl Arriving {
 }
 
 impl Drop for Report {
-    /// Adds the end that was held back, as it could have been the start of a secret.
+    /// Adds the end that was held back. If the file was cut short, its engine has masked it whole.
     fn drop(&mut self) {
-        let rest = self.mask.flush();
+        let rest = self.mask.finish();
         _ = self.file.append(&rest);
     }
 }
