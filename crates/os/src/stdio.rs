@@ -133,6 +133,10 @@ impl<S: Stream + Read> Read for Patient<S> {
 
 impl<S: Stream + Write> Write for Patient<S> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        // `Stdout` takes all without a word if its descriptor isn't open for writing.
+        #[cfg(unix)]
+        return self.until_ready(true, |stream| Ok(rustix::io::write(stream, data)?));
+        #[cfg(windows)]
         self.until_ready(true, |stream| stream.write(data))
     }
 

@@ -142,6 +142,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_bodies_have_nothing_of_the_files_times() {
+        let bodies_at = |time: &str| {
+            let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+            header.set_size(4);
+            archive.append_pax_extensions([("mtime", time.as_bytes())]).unwrap();
+            archive.append_data(&mut header, "file", &b"same"[..]).unwrap();
+            let (whole, streams) = (archive.into_inner().unwrap(), std::cell::RefCell::new([Vec::new(), Vec::new()]));
+            let take = |part: Part| streams.borrow_mut()[usize::from(part.is_index)].write_all(&part.data);
+            split(|out| out.write_all(&whole), &take).unwrap();
+            let [bodies, index] = streams.into_inner();
+            assert!(join(&index[..], &bodies[..], u64::MAX).unwrap().flat_map(Result::unwrap).eq(whole));
+            bodies
+        };
+        assert!(bodies_at("1.25") == bodies_at("2.75"));
+    }
+
+    #[test]
     fn any_bytes_are_joined_as_they_were_and_no_more_than_the_limit() {
         let mut random = fastrand::Rng::with_seed(1);
         for round in 0..200 {

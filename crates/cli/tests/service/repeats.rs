@@ -1,6 +1,8 @@
 //! What a submitter is told, and what a repeated request means.
 
-use crate::support::{HELD, Process, Service, assert_contains, eventually};
+use crate::support::{HELD, Process, Service, answer, assert_contains, eventually};
+use reqwest::Method;
+use serde_json::json;
 
 const ANA: &str = "aaaaaaaaaaaaaaaaaaaa";
 const BOB: &str = "bbbbbbbbbbbbbbbbbbbb";
@@ -102,4 +104,58 @@ fn a_key_takes_a_fresh_checkout_and_its_own_downloads_but_no_other_sources() {
     assert_contains(submit_after("echo one > in/code; echo edited > in/app", 2), "another upload");
     submit_after("rm .offshoot/service/uploads/*; echo stale > in/app", 0);
     assert_contains(submit_after("echo two > in/code", 2), "another upload");
+}
+
+#[test]
+fn a_key_takes_another_clone_but_no_other_refs_or_staged_files() {
+    for format in ["sha1", "sha256"] {
+        let service = Service::new(&[]);
+        service.write("p.flow", "treatment main() {}");
+        let submit_after = |script: &str, code| {
+            let git =
+                "git() { command git -c user.name=a -c user.email=a@a.test -c protocol.file.allow=always \"$@\"; }";
+            service.shell(&format!("{git}; {script}"));
+            service.command(&["submit", "p.flow", "--key=k", "--upload=in", "--wait"], code).1
+        };
+        let make = format!(
+            "for it in lib origin; do
+                git init -q -b main --object-format={format} $it; echo one > $it/code; git -C $it add .; git -C $it commit -qm one
+            done
+            git -C origin submodule -q add ../lib refs; git -C origin commit -qm two; git -C origin tag -am first v1"
+        );
+        let clone = "rm -rf in; git clone -q --recurse-submodules origin in; touch in/untracked";
+        submit_after(&format!("{make}; {clone}"), 0);
+        submit_after(&format!("{clone}; git -C in gc -q; git -C in/refs gc -q; git -C in config a.token renewed"), 0);
+        for change in [
+            "git -C in commit -q --allow-empty -m three",
+            "git -C in tag v2; git -C in pack-refs --all",
+            "git -C in update-ref refs/remotes/origin/main HEAD^",
+            "git -C in switch -q --detach",
+            "git -C in add untracked",
+            "git -C in/refs commit -q --allow-empty -m two",
+        ] {
+            assert_contains(submit_after(&format!("{clone}; {change}"), 2), "another upload");
+        }
+    }
+}
+
+#[test]
+fn a_follower_fails_if_its_stdout_is_not_open_for_writing() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { "result" | bytes() | stdout() }"#);
+    let read_only = std::fs::File::open(service.path("p.flow")).unwrap();
+    let output = service.offshoot(&["submit", "p.flow", "--wait"]).stdout(read_only).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(String::from_utf8(output.stderr).unwrap(), "cannot print");
+}
+
+#[test]
+fn no_part_of_a_parameters_name_passes_for_its_value() {
+    let service = Service::new(&[]);
+    let files = json!({ "p.flow": "treatment main(w: String) { bytes(w) | stdout() }" });
+    let submission = json!({ "program": "p.flow", "files": files, "parameters": { "w=a": "b" } });
+    assert_contains(
+        answer(service.request(Method::POST, "/v1/runs").json(&submission), 400).to_string(),
+        "can't have `=`",
+    );
 }

@@ -130,7 +130,35 @@ fn a_tree_from_outside_is_closed_by_itself() {
     }
     scene.fails(READ, "link", &["../far/config", "link"], "would be `config` too");
     scene.0.shell("cd project; mkdir sub; ln -s ../config sub/link");
-    scene.fails(READ, "sub/link", &["../far/config", "sub"], "`sub/link` means another");
+    for path in ["sub/link", "config"] {
+        scene.fails(READ, path, &["../far/config", "sub"], "`config`, which here means another");
+    }
+}
+
+#[test]
+fn no_relative_path_leads_out_of_the_runs_folder() {
+    let scene = Scene::new("mkdir sub ../patches; echo shared > ../patches/a");
+    for program in [READ, GLOB, TRY_READ, TRY_GLOB, WRITE] {
+        for path in ["../patches/a", "sub/../../patches/a"] {
+            scene.fails(program, path, &["../patches", "sub"], "leads out of the run's own folder");
+        }
+    }
+    scene.fails(GLOB, "../pat*/*", &["../patches"], "leads out of the run's own folder");
+    assert_eq!(scene.submit(READ, "sub/../patches/a", &["../patches", "sub"]).1, "shared\n");
+}
+
+#[test]
+fn an_upload_and_a_download_keep_the_fractions_of_times() {
+    let scene = Scene::new(
+        "mkdir -p in/sub; touch -d @1700000000.000000002 in/sub/new; touch -d @-0.25 in/old; touch -d @5.5 in/sub",
+    );
+    let program = r#"treatment main() { read_files("in/**") | write_files("out") }"#;
+    let times = || scene.0.shell("cd project/out; stat -c %.9Y old sub/new; cd ..; rm -r out");
+    let wanted = "-0.250000000\n1700000000.000000002\n";
+    for (verb, words) in [("run", "-q"), ("submit", "--upload=in|--download=.")] {
+        let (code, _, said) = scene.offshoot(verb, program, words);
+        assert_eq!((code, &*times()), (0, wanted), "{verb}: {said}");
+    }
 }
 
 #[test]
@@ -158,6 +186,8 @@ fn a_download_spares_a_source_that_was_uploaded_through_a_link() {
     let program = r#"treatment main() { read("latest") | sh("tr a-z A-Z") | write("take2") }"#;
     for words in ["--upload=HERE/latest|--download=.", "--upload=../latest|--download=.."] {
         assert_eq!(scene.offshoot("submit", program, words).0, 1, "{words}");
+        // It would be a namesake of the one above.
+        scene.0.shell("rm -f project/latest");
     }
     assert_eq!(scene.0.shell("cat take2 project/take2"), "source\nsource\n");
 }

@@ -114,6 +114,10 @@ fn check_words(submission: &Submission, service: &ServeOptions) -> Result {
     if words.iter().any(|word| word.contains('\0')) {
         return Err(Error::Invalid("a parameter or an option has a zero byte".into()));
     }
+    if let Some(name) = submission.parameters.keys().find(|name| name.contains('=')) {
+        let start = name.split('=').next().unwrap_or_default();
+        return Err(Error::Invalid(format!("the name of a parameter can't have `=`, as one has after `{start}`")));
+    }
     let options = options.parse()?;
     // A default that is over a cap is lowered instead.
     for (name, bytes, cap) in

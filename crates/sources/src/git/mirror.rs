@@ -166,8 +166,10 @@ impl Mirror<'_> {
         if self.git(&["ls-tree", commit, ".gitmodules"])?.is_empty() {
             return Ok(Vec::new());
         }
-        let list = ["config", "--no-includes", "--null", "--list", &format!("--blob={commit}:.gitmodules")];
-        let listed = self.remote.run(self.remote.git(self.folder).args(list))?;
+        // Git skips a byte order mark in a file, but not in a blob.
+        let file = self.git_list(&["cat-file", "blob", &format!("{commit}:.gitmodules")])?.into_inner();
+        let list = ["config", "--no-includes", "--null", "--list", "--file=-"];
+        let listed = self.remote.run(self.remote.git(self.folder).args(list).stdin(file))?;
         let settings = || listed.split(|byte| *byte == 0).filter_map(|setting| split_at(setting, b'\n'));
         let mut modules = Vec::new();
         for entry in self.git_list(&["ls-tree", "-r", "-z", commit])?.split(0) {

@@ -379,3 +379,11 @@ fn a_server_that_gives_only_its_tips_serves_all_that_its_refs_lead_to() {
     let hidden = read(private.trim());
     assert!(String::from_utf8_lossy(&hidden.stderr).contains("none of its refs leads to"), "{hidden:?}");
 }
+
+#[test]
+fn a_gitmodules_may_start_with_a_byte_order_mark() {
+    let folder = repositories();
+    let mark = r"printf '\357\273\277' | cat - .gitmodules > marked; mv marked .gitmodules; git commit -qam marked";
+    with_git(&folder.path("app.git"), mark);
+    assert_eq!(folder.run(PROGRAM, "url=app.git --no-cache").text(), format!("{LISTED}2\nlibrary\n"));
+}
