@@ -155,7 +155,7 @@ fn no_part_of_a_parameters_name_passes_for_its_value() {
     let files = json!({ "p.flow": "treatment main(w: String) { bytes(w) | stdout() }" });
     let submission = json!({ "program": "p.flow", "files": files, "parameters": { "w=a": "b" } });
     assert_contains(
-        answer(service.request(Method::POST, "/v1/runs").json(&submission), 400).to_string(),
+        answer(service.request(Method::POST, "/v1/runs").json(&submission), 422).to_string(),
         "can't have `=`",
     );
 }
