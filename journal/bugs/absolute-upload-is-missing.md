@@ -1,13 +1,11 @@
 # absolute-upload-is-missing
 
-Status: open
+Status: fixed
 Class: A
 Group: 24
-Summary: With `submit from=$PWD/patches --upload $PWD/patches`, the program's absolute path means the service's own file, and not the upload. If the service has nothing there, a source with `optional: true` or under a `try` succeeds without the files. Give the program relative paths.
 
 - **Found by** a model, fixing `upload-from-above-is-missing`.
-- **Promise:** SVC-9.
-- **Cause:** The archive doesn't say where the submitter had what it holds, so `Enclosure` (crates/state/src/enclosure.rs) can't tell such a path from one that is meant for the service.
-- **Tried:** Nothing yet.
-- **A fix to try:** Send the real path of each given thing as a remark, and fail a source or a sink below one by name.
-- **Test:** `checks/open-bugs/tests/absolute-upload-is-missing`, which is expected to fail.
+- **How it showed:** With `submit from=$PWD/patches --upload $PWD/patches`, the program's path meant the service's own file. If the service had nothing there, a source with `optional: true` succeeded without the files.
+- **Cause:** The archive didn't say where the submitter had what it holds.
+- **Fix:** A global comment has each given thing's absolute path and inode number. If the service finds another or none there as it unpacks, a source or a sink below that path fails by name. On the same machine, or a shared mount, the path goes on working. A path that is spelt through a link which `--upload` wasn't given still names the service's file.
+- **Test:** `an_uploads_absolute_path_fails_unless_the_service_has_the_same_file_there` (crates/cli/tests/service/uploads.rs).

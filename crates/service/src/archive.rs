@@ -7,7 +7,7 @@ use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse, take_attribute};
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
 use offshoot_storage::{BackedUpOutputs, Content, Remark};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc::SyncSender;
@@ -33,6 +33,8 @@ const REMARKS: [(Remark, &[u8]); 4] = [
     (Remark::Graft, b"offshoot: graft"),
     (Remark::Shortcut, b"offshoot: shortcut"),
 ];
+/// How the comment of a global header starts that has the inode number and the absolute path of something given.
+const GIVEN_COMMENT: &str = "offshoot: given ";
 /// The pax attributes that are applied, and then those that mean nothing in a run's folder.
 const KNOWN_ATTRIBUTES: [&str; 17] = [
     "path",
@@ -75,6 +77,8 @@ pub struct Packing {
     pub(crate) shortcuts: BTreeMap<PathBuf, PathBuf>,
     /// The name and the real path of each thing that was given.
     pub(crate) given: Vec<(PathBuf, PathBuf)>,
+    /// The absolute paths of those, both real and as they were spelt.
+    pub(crate) absolute: BTreeSet<PathBuf>,
     /// They come in place of `files`.
     pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
@@ -152,6 +156,7 @@ impl Packing {
         for (name, source) in std::mem::take(&mut self.ways) {
             self.files.entry(name).or_insert(source);
         }
+        self.absolute.iter().try_for_each(|path| append_given(archive, path).map_err(about(path)))?;
         let (mut first_names, comments) = (HashMap::new(), self.comments());
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             let file = source.symlink_metadata().map_err(about(source))?;
@@ -303,6 +308,26 @@ fn append_attributes(
     archive.append_pax_extensions(attributes.into_iter().filter_map(|(key, value)| Some((key, value?))))
 }
 
+/// The library makes only an entry's own pax header, which differs in nothing but its type.
+fn append_given(archive: &mut tar::Builder<impl Write>, path: &Path) -> io::Result<()> {
+    let start = format!("{GIVEN_COMMENT}{} ", file_identity(&path.metadata()?).inode);
+    let mut own = tar::Builder::new(Vec::new());
+    own.append_pax_extensions([("comment", &[start.as_bytes(), path_bytes(path)].concat()[..])])?;
+    let (header, content) = own.get_ref().split_at(size_of::<tar::Header>());
+    let mut header = tar::Header::from_byte_slice(header).clone();
+    header.set_entry_type(tar::EntryType::XGlobalHeader);
+    header.set_cksum();
+    archive.append(&header, content.take(header.size()?))
+}
+
+/// The path that a global comment names, unless this machine has the very same thing there.
+fn foreign_path_in(comment: &[u8]) -> Option<PathBuf> {
+    let mut words = comment.strip_prefix(GIVEN_COMMENT.as_bytes())?.splitn(2, |&byte| byte == b' ');
+    let (inode, path) = (words.next()?, offshoot_os::path_from_bytes(words.next()?));
+    let is_same = || path.metadata().is_ok_and(|here| file_identity(&here).inode.to_string().as_bytes() == inode);
+    (path.is_absolute() && !path_bytes(&path).contains(&0) && !is_same()).then_some(path)
+}
+
 /// Empty if it has none.
 pub(crate) fn comment_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Vec<u8>> {
     let mut extensions = entry.pax_extensions()?.into_iter().flatten().flatten();
@@ -432,7 +457,8 @@ pub(crate) fn unpack(
             let mut entry = entry?;
             let name = entry.path()?.into_owned();
             if entry.header().entry_type().is_pax_global_extensions() {
-                check_only_comments(entry)?;
+                let foreign = global_comments(entry)?.into_iter().filter_map(|comment| foreign_path_in(&comment));
+                remarks.extend(foreign.map(|path| (Remark::Foreign, path)));
                 continue;
             }
             check_entry(&mut entry, &name).map_err(about(&name))?;
@@ -477,16 +503,17 @@ fn check_entry(entry: &mut tar::Entry<impl Read>, name: &Path) -> io::Result<()>
 }
 
 /// Any other attribute of a global header would go for every entry after it.
-fn check_only_comments(entry: tar::Entry<impl Read>) -> io::Result<()> {
+fn global_comments(entry: tar::Entry<impl Read>) -> io::Result<Vec<Vec<u8>>> {
     let mut content = Vec::new();
     entry.take(GLOBAL_HEADER_BYTES_MAX).read_to_end(&mut content)?;
-    let mut rest = &content[..];
+    let (mut rest, mut comments) = (&content[..], Vec::new());
     while !rest.is_empty() {
-        if take_attribute(&mut rest).is_none_or(|(key, _)| key != b"comment") {
-            return Err(io::Error::other("a global pax header may hold only a comment"));
+        match take_attribute(&mut rest) {
+            Some((b"comment", comment)) => comments.push(comment.into()),
+            _ => return Err(io::Error::other("a global pax header may hold only a comment")),
         }
     }
-    Ok(())
+    Ok(comments)
 }
 
 pub(crate) fn plain(name: &Path) -> PathBuf {

@@ -37,6 +37,7 @@ impl Packing {
                 packing.grafts.insert(name.clone(), real.clone());
                 name
             });
+            packing.absolute.extend([std::path::absolute(path)?, real.clone()]);
             packing.given.push((name, real));
         }
         for (name, real) in packing.given.clone() {

@@ -44,7 +44,7 @@ pub fn split(
 struct Splitter<'a> {
     block: Vec<u8>,
     blocks_since_header: u64,
-    /// Ours fit in one block.
+    /// Only their first block goes there, which has all of a time.
     has_attributes_next: bool,
     index: BufWriter<zstd::Encoder<'static, Cutter<'a>>>,
     bodies: Cutter<'a>,
@@ -58,7 +58,11 @@ impl Write for Splitter<'_> {
             return Ok(taken);
         }
         let is_header = self.block[MAGIC_AT..].starts_with(b"ustar");
-        let announces_attributes = is_header && self.block[TYPE_AT] == tar::EntryType::XHeader.as_byte();
+        let announces_attributes = is_header
+            && matches!(
+                tar::EntryType::new(self.block[TYPE_AT]),
+                tar::EntryType::XHeader | tar::EntryType::XGlobalHeader
+            );
         if std::mem::replace(&mut self.has_attributes_next, announces_attributes) || is_header {
             self.index.write_all(&std::mem::take(&mut self.blocks_since_header).to_le_bytes())?;
             self.index.write_all(&self.block)?;

@@ -31,11 +31,18 @@ pub enum Remark {
     Graft,
     /// A link whose target was written for the upload, so that each `..` in it means a folder of that.
     Shortcut,
+    /// The absolute path of something uploaded, at which the service has something else, or nothing.
+    Foreign,
 }
 
-/// How each starts in the list. No name starts with `/`.
-const MARKS: [(Remark, &[u8]); 4] =
-    [(Remark::LinkToFile, b"/f"), (Remark::Graft, b"/g"), (Remark::Shortcut, b"/s"), (Remark::Dangling, b"")];
+/// How each starts in the list. No name in the upload starts with `/`.
+const MARKS: [(Remark, &[u8]); 5] = [
+    (Remark::LinkToFile, b"/f"),
+    (Remark::Graft, b"/g"),
+    (Remark::Shortcut, b"/s"),
+    (Remark::Foreign, b"/a"),
+    (Remark::Dangling, b""),
+];
 
 pub struct Enclosure {
     /// Canonical.
@@ -85,7 +92,19 @@ impl Enclosure {
 
     /// For a path as the program gave it. No `try` catches the failure, since the submitter may have a file there.
     pub fn check(root: &Root, given: &Path) -> Result<()> {
-        Self::of(root)?.map_or(Ok(()), |own| own.resolve(&own.folder, given).map_err(Fault::Trouble))
+        let Some(own) = Self::of(root)? else { return Ok(()) };
+        own.check_not_foreign(given).and_then(|()| own.resolve(&own.folder, given)).map_err(Fault::Trouble)
+    }
+
+    fn check_not_foreign(&self, given: &Path) -> Result<(), String> {
+        let is_foreign = given.ancestors().any(|above| self.remark_on(above) == Some(Remark::Foreign));
+        match is_foreign && !given.starts_with(&self.folder) {
+            true => Err(format!(
+                "`{}` is the submitter's path, and means another file at the service. Name an upload by a relative path",
+                given.display()
+            )),
+            false => Ok(()),
+        }
     }
 
     fn resolve(&self, from: &Path, path: &Path) -> Result<(), String> {

@@ -148,6 +148,23 @@ fn no_relative_path_leads_out_of_the_runs_folder() {
 }
 
 #[test]
+fn an_uploads_absolute_path_fails_unless_the_service_has_the_same_file_there() {
+    let mut scene = Scene::new("mkdir same gone other; echo mine | tee same/a gone/a other/a");
+    scene.gives(GLOB, "HERE/same/*", &["same"], "mine\n");
+    scene.0.kill();
+    scene.0.start(&["--concurrency", "0"]);
+    let submit = |name| scene.offshoot("submit", TRY_READ, &format!("path=HERE/{name}/a|--upload={name}")).1;
+    let ids = ["gone", "other"].map(submit);
+    // As if the service were on another machine.
+    scene.0.shell("cd project; mv other away; mkdir other; echo theirs > other/a; rm -r gone");
+    scene.0.kill();
+    scene.0.start(&[]);
+    for id in ids {
+        assert_contains(&scene.0.expect(id.trim(), "failed")["message"], "is the submitter's path");
+    }
+}
+
+#[test]
 fn an_upload_and_a_download_keep_the_fractions_of_times() {
     let scene = Scene::new(
         "mkdir -p in/sub; touch -d @1700000000.000000002 in/sub/new; touch -d @-0.25 in/old; touch -d @5.5 in/sub",
