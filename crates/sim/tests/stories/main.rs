@@ -52,10 +52,12 @@ mod sifting;
 mod silences;
 mod staging;
 mod stale_verdicts;
+mod standing;
 mod start_order;
 mod stragglers;
 mod sweeps;
 mod waste;
+mod wide_losses;
 
 use offshoot_sim::Story;
 
