@@ -30,6 +30,11 @@ pub fn has_begun(local: &Path) -> bool {
     local.join(FILE).exists()
 }
 
+/// The id of the run whose root last began in this local folder.
+pub fn resident_of(local: &Path) -> Option<String> {
+    Some(fs::read_to_string(local.join(FILE)).ok()?.split_once(' ')?.0.into())
+}
+
 /// If not, the local folder says nothing of whether the run lives, or how it ended.
 pub fn is_last_root_here(state: &Path) -> Result<bool> {
     let local = folder::local(state);

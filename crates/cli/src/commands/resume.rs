@@ -4,7 +4,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::launch::{Prepared, Served, conclude, reject};
 use crate::returning::Returned;
-use crate::state::StateArg;
+use crate::state::{StateArg, set_aside_other_run};
 use offshoot_core::{FailureKind, Outcome, Status};
 use offshoot_engine::{EventFile, Refused, Successor};
 use offshoot_run::{Briefing, Ending, GivenOptions, Record};
@@ -117,6 +117,7 @@ pub fn resume(
     treatments: Treatments<'_>,
 ) -> Result<Outcome> {
     let compile = |record: &Record| {
+        set_aside_other_run(state, Some(record))?;
         let program = record.sources.compile(&treatments.detached())?;
         record.check_unchanged(&program, briefing.as_ref(), treatments.are_called_by(&program)).map(|()| program)
     };
@@ -153,6 +154,9 @@ pub fn resume(
     }
     if options.reuse.is_some() != record.options.parse()?.reuse.is_some() {
         return Err(Error::invalid("`resume` can't add --reuse. That is for a new run"));
+    }
+    if let Some(earlier) = options.reuse.as_deref().filter(|_| ended.is_none()) {
+        set_aside_other_run(earlier, None)?;
     }
     if record.is_movable {
         if let Some(here) = briefing.as_ref().and_then(Briefing::movable_directory) {

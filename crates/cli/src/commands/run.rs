@@ -58,7 +58,9 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
 
 fn prepare(args: &Args, options: Options, id: String, state: &Path, treatments: Treatments<'_>) -> Result<Prepared> {
     let briefing = args.served.briefing(state)?;
-    options.reuse.as_deref().map(Record::require).transpose()?;
+    if let Some(earlier) = &options.reuse {
+        crate::state::set_aside_other_run(earlier, Some(&Record::require(earlier)?))?;
+    }
     let edition = briefing.as_ref().and_then(|briefing| briefing.edition);
     let (sources, program) = Sources::read_accepted(edition, &args.program, &treatments.detached())?;
     let working_directory = std::env::current_dir()

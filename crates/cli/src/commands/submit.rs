@@ -9,12 +9,13 @@ use crate::relative_names::relative_names;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use offshoot_core::{Outcome, Status};
+use offshoot_graph::{Op, Program};
 use offshoot_os::Patient;
 use offshoot_run::{Options, Sources, secrets};
 use offshoot_service::model::{Origin, Run, RunStatus, Submission};
 use offshoot_service::{Client, Packing, Printing, RunFile};
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
 const EXAMPLES: &str = "It prints the run's id. With --wait it prints what `offshoot run` would, and ends with the \
@@ -204,6 +205,7 @@ async fn wait(client: &Client, id: &str, printed: [usize; 2], is_submitted: bool
 fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Submission> {
     let (sources, program) = Sources::read(path, &treatments.detached())?;
     let arguments = offshoot_lang::bind_arguments(&program, &args.arguments).map_err(Error::invalid)?;
+    check_no_input_is_lost(&program)?;
     let here = std::env::current_dir().map_err(Error::failed_to("find the working directory"))?;
     let directory = match (&args.directory, args.service.destination()?.is_this_machine()) {
         _ if !args.upload.is_empty() || args.download.is_some() => None,
@@ -238,6 +240,20 @@ fn submission(path: &str, args: &Args, treatments: Treatments<'_>) -> Result<Sub
         origin: Origin { locale: Some(offshoot_os::own_locale()), ..Origin::default() },
         ..Submission::default()
     })
+}
+
+/// A service's run has an empty `stdin()`, so `offshoot run` must find it so too.
+fn check_no_input_is_lost(program: &Program) -> Result {
+    let mut nodes = program.graphs.iter().flat_map(|graph| &graph.nodes);
+    let reads_input = nodes.any(|node| matches!(&node.op, Op::Builtin { name, .. } if name == "stdin"));
+    let may_wait = io::stdin().is_terminal() || offshoot_os::is_stdin_piped();
+    if !reads_input || !may_wait && Patient(io::stdin()).read(&mut [0]).is_ok_and(|length| length == 0) {
+        return Ok(());
+    }
+    Err(Error::invalid(
+        "the program reads `stdin()`, and `submit` sends no input. Put it in a file, for --upload and `read`, or add \
+         `< /dev/null` if it is to be empty",
+    ))
 }
 
 impl From<offshoot_service::Error> for Error {

@@ -3,6 +3,7 @@
 use crate::support::{HELD, Process, Service, answer, assert_contains, eventually};
 use reqwest::Method;
 use serde_json::json;
+use std::process::Stdio;
 
 const ANA: &str = "aaaaaaaaaaaaaaaaaaaa";
 const BOB: &str = "bbbbbbbbbbbbbbbbbbbb";
@@ -158,4 +159,18 @@ fn no_part_of_a_parameters_name_passes_for_its_value() {
         answer(service.request(Method::POST, "/v1/runs").json(&submission), 422).to_string(),
         "can't have `=`",
     );
+}
+
+#[test]
+fn a_program_that_reads_its_input_is_submitted_only_with_an_empty_one() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main() { stdin() | write("backup") }"#);
+    service.write("backup", "yesterday");
+    let submit = |input: Stdio| service.offshoot(&["submit", "p.flow", "--wait"]).stdin(input).output().unwrap();
+    for input in [Stdio::piped(), std::fs::File::open(service.path("p.flow")).unwrap().into()] {
+        let refused = submit(input);
+        assert_eq!((refused.status.code(), &*service.read("backup")), (Some(2), "yesterday"));
+        assert_contains(String::from_utf8(refused.stderr).unwrap(), "sends no input");
+    }
+    assert_eq!((submit(Stdio::null()).status.code(), &*service.read("backup")), (Some(0), ""));
 }

@@ -71,6 +71,7 @@ pub fn run(args: Args, treatments: crate::Treatments<'_>) -> Result {
     if let Some(id) = run_id(state) {
         return args.service.with_client(async |client| served::show(client, id, args.json).await);
     }
+    crate::state::set_aside_other_run(state, None)?;
     // A root records its outcome before it stops being live, so these are read in the opposite order.
     let answer = offshoot_engine::ask_root(state, Request::Status);
     let is_live = offshoot_engine::is_live(state).unwrap_or(false);
