@@ -197,7 +197,7 @@ impl Execution {
             retry_pause(self.nodes[id].failures).filter(|_| spec.cache_request.is_none()).map(|it| self.now + it);
         paused_until.into_iter().for_each(|due| self.set_alarm(due, id));
         let path = self.node_path(id);
-        self.step_ids.give(&mut spec, &path);
+        self.step_ids.give(&mut spec, &path, self.frames[self.nodes[id].frame].item_values);
         let is_held = spec.cache_request.is_none() && self.placement.is_held(&path);
         spec.held = spec.once || spec.live || paused_until.is_some() || is_held || !self.has_turn(id);
         let thawing = self.plan_thawing(id, &spec);

@@ -70,6 +70,8 @@ pub(super) struct Frame {
     pub arrival: super::delays::Arrival,
     /// Of what it has waited for before it started.
     pub provenance: offshoot_graph::Provenance,
+    /// A digest of the values of the items that it is in, if they have commands.
+    pub item_values: u64,
     /// For its bookkeeping and its own values.
     pub charge: Charge,
     pub variables: Vec<Value>,
@@ -109,6 +111,7 @@ impl Execution {
             }
         };
         let provenance = self.frame_provenance(&parent);
+        let item_values = super::step_ids::item_values(self, &parent, &variables);
         let id = self.frames.insert_with_key(|id| Frame {
             groups: plan.groups.iter().map(|group| GroupState::new(group, self.now)).collect(),
             plan: plan.clone(),
@@ -118,6 +121,7 @@ impl Execution {
             depth,
             arrival: super::delays::Arrival::new(self.now),
             provenance,
+            item_values,
             charge: self.budget.frames.charge(frame_bytes(&plan)),
             variables,
             streams: Vec::with_capacity(plan.wires.len()),

@@ -136,6 +136,7 @@ impl Execution {
             path: self.body_path(id),
             name: name_within(self, id),
             items: self.item_numbers(id),
+            item_values: self.frames[self.nodes[id].frame].item_values,
             ordinals: super::each::namesakes::ordinals(self, id),
             waits_for: self.dependencies_to_send(id),
             waited: super::delays::waited(self, id),

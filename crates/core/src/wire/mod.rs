@@ -328,6 +328,8 @@ pub(crate) struct Place {
     pub name: String,
     /// The numbers of the enclosing items, outermost first.
     pub items: Vec<u64>,
+    /// A digest of their values.
+    pub item_values: u64,
     pub ordinals: Ordinals,
     /// What the nearest hand-off asks for, if the graph holds a command.
     pub needs: Option<Needs>,
