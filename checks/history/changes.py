@@ -45,9 +45,6 @@ _CHANGED_AFTER = {
         "a source beside a sink's result": [r"\bread(_files|_git)?\(", _SINKS_RESULT],
     },
     "616db0ab": {
-        "a script with a pipeline, a job or a substitution that may hide a failure": [
-            _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|=[^\n]*\$\((?!\())"
-        ],
         "a named pool whose settings wait for a step": [r"\blet \w+ = pool\([^)]*\|"],
         "a chain of commands on a named pool": [
             r"\blet \w+ = pool\([\s\S]*(\blet \w+ = (exec|sh)\(.* on \w+\b.*\n\s*){4}"
@@ -69,6 +66,11 @@ _CHANGED_AFTER = {
         "`stdin()`": [r"\bstdin\("],
         "`s3://` paths": ["s3://"],
         "`checkpoint`": [r"\bcheckpoint(_files)?:"],
+    },
+    "bf8c07d9": {
+        "a script with a pipeline, a job or a substitution": [
+            _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|`|\$\((?!\())"
+        ],
     },
 }
 

@@ -37,7 +37,9 @@ CLAIMS = [
 _PROGRAMS = [name for name in WORKLOADS if name not in ("poison", "liar", "orphans", "unrepeatable", "live_cut")]
 _LATER_PROGRAMS = _PROGRAMS + [name for name in PROGRAMS if name not in (*WORKLOADS, "recut")]
 # Each release's commit, and the programs that it can run.
-RELEASES = {"e4f34fd": _PROGRAMS} | dict.fromkeys(["7c2986b", "c1bc4a6", "25e31cf", "616db0ab"], _LATER_PROGRAMS)
+RELEASES = {"e4f34fd": _PROGRAMS} | dict.fromkeys(
+    ["7c2986b", "c1bc4a6", "25e31cf", "616db0ab", "bf8c07d9"], _LATER_PROGRAMS
+)
 _BEFORE_0_3 = ("e4f34fd", "7c2986b", "c1bc4a6")
 _STORES = [[], [], [], [IN_BUCKET], [STATE_IN_BUCKET], [IN_BUCKET, STATE_IN_BUCKET]]
 # One seed in this many takes any program. The others draw again until theirs must resume.

@@ -9,7 +9,7 @@ use crate::{Briefing, Options, Record};
 use offshoot_graph::CommandOption::{
     self, Cache, CacheFolders, DependencyFolders, Emit, Keep, KeepOptional, Live, Mounted, Once, Repeatable, Stdin,
 };
-use offshoot_graph::Release::{self, V0_1, V0_2, V0_3, V0_4, V0_5};
+use offshoot_graph::Release::{self, V0_1, V0_2, V0_3, V0_4, V0_5, V0_6};
 use offshoot_graph::{Command, Expr, Graph, NeedsExpr, Node, OnFailure, Op, Program, Shape, Type, Value};
 use offshoot_treatment::Hidden;
 
@@ -91,11 +91,6 @@ const CHANGES: &[Change] = &[
         what: "a source beside a sink's result",
         is_used: |run| run.calls(&["read", "read_files", "read_git"]) && reads_a_sink(run),
     },
-    Change {
-        since: V0_5,
-        what: "a script with a pipeline, a job or a substitution that may hide a failure",
-        is_used: |run| run.has_script(may_hide_failure),
-    },
     Change { since: V0_5, what: "`after`", is_used: |run| run.has_argument("after") },
     Change { since: V0_5, what: "`try`, `keep_going` or `stop_early`", is_used: catches_failures },
     Change { since: V0_5, what: "`gunzip`, `unzstd` or `tar`", is_used: |run| run.calls(&["gunzip", "unzstd", "tar"]) },
@@ -159,6 +154,11 @@ const CHANGES: &[Change] = &[
     Change { since: V0_5, what: "a chain of commands on a named pool", is_used: has_chain },
     Change { since: V0_5, what: "`stdin()`", is_used: |run| run.calls(&["stdin"]) },
     Change { since: V0_5, what: "`s3://` paths", is_used: |run| run.mentions(&["s3://"]) },
+    Change {
+        since: V0_6,
+        what: "a script with a pipeline, a job or a substitution",
+        is_used: |run| run.has_script(may_get_added_words),
+    },
 ];
 
 /// Whether some hand-off may be one that the compiler has made of four or more `let`s.
@@ -293,18 +293,18 @@ fn may_accept_any_status(command: &Command) -> bool {
 }
 
 /// It doesn't parse the script, so a sign in a quoted text counts too.
-fn may_hide_failure(script: &str) -> bool {
+fn may_get_added_words(script: &str) -> bool {
     let plain = ["||", "&&", ">&", "<&", "&>"].iter().fold(script.to_owned(), |text, sign| text.replace(sign, " "));
     let has_word = |word| script.split(|letter: char| !letter.is_alphanumeric()).any(|it| it == word);
     plain.contains(['|', '&'])
         || script.contains("<(")
         || script.contains(">(")
         || ["coproc", "setsid", "wait"].into_iter().any(has_word)
-        || script.lines().any(may_assign_substitution_and_more)
+        || script.lines().any(has_more_than_assigned_substitution)
 }
 
-/// As `v=$(a)$(b)`, `V=$(a) make`, `v=$(($(a) + 1))` and `v[$(a)]=1` do.
-fn may_assign_substitution_and_more(line: &str) -> bool {
+/// As `echo $(a)`, `v=$(a)$(b)`, `V=$(a) make`, `v=$(($(a) + 1))` and `v[$(a)]=1` do.
+fn has_more_than_assigned_substitution(line: &str) -> bool {
     let line = line.replace("$((", "((");
     let substitutions = line.matches("$(").count() + line.matches('`').count().div_ceil(2);
     let is_alone = |(_, value): (&str, &str)| {
@@ -312,7 +312,6 @@ fn may_assign_substitution_and_more(line: &str) -> bool {
         rest.is_some_and(|(_, rest)| matches!(rest.trim_start_matches(['"', ' ']).chars().next(), None | Some(';')))
     };
     substitutions > 0
-        && line.contains('=')
         && !(substitutions == 1 && line.match_indices('=').map(|(at, _)| (&line[..at], &line[at + 1..])).any(is_alone))
 }
 
@@ -409,13 +408,12 @@ mod tests {
             "f() { v=($(a) `b`); }",
             "v=$(($(a) + 1))",
             "v[$(a)]=1",
+            "echo $(a; b)",
         ] {
-            assert!(may_hide_failure(script), "{script}");
+            assert!(may_get_added_words(script), "{script}");
         }
-        for script in
-            ["a && b || c", "a >&2 2>&1 &> log", "out=$(pwd); make", "v=\"$(a)\"", "n=$((n + 1))", "echo $(a)"]
-        {
-            assert!(!may_hide_failure(script), "{script}");
+        for script in ["a && b || c", "a >&2 2>&1 &> log", "out=$(pwd); make", "v=\"$(a)\"", "n=$((n + 1))"] {
+            assert!(!may_get_added_words(script), "{script}");
         }
     }
 }

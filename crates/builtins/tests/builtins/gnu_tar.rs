@@ -77,6 +77,7 @@ fn unpacked_by_gnu_tar(base: &Path, name: &str, archive: &[u8]) -> std::path::Pa
 }
 
 #[test]
+#[ignore = "needs `bsdtar` on PATH"]
 fn untar_gives_what_gnu_tar_gives_and_tar_packs_it_again() {
     for (seed, packer) in (0..).zip([PACKERS; 3].as_flattened()) {
         let (base, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(seed));
