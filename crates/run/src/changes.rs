@@ -159,6 +159,12 @@ const CHANGES: &[Change] = &[
         what: "a script with a pipeline, a job or a substitution",
         is_used: |run| run.has_script(may_get_added_words),
     },
+    // An item's id may now rest on its value, so a target would act again.
+    Change {
+        since: V0_6,
+        what: "`OFFSHOOT_STEP_ID` beside `each`",
+        is_used: |run| run.mentions(&["OFFSHOOT_STEP_ID"]) && run.has_op(is_each),
+    },
 ];
 
 /// Whether some hand-off may be one that the compiler has made of four or more `let`s.
