@@ -9,7 +9,7 @@ use serde_json::Value;
 use std::sync::Arc;
 
 /// The fields that name a part of the program. Logs, jobs and `--again` go by those, and their labels are masked as they are made.
-const NAMES: [&str; 4] = ["name", "subgraph", "step", "failed_step"];
+const NAMES: [&str; 5] = ["name", "subgraph", "step", "failed_step", "again"];
 
 static FORMS: RwLock<Option<Arc<SecretForms>>> = RwLock::new(None);
 
@@ -78,7 +78,7 @@ fn every_text_is_masked_but_names_and_the_words_of_the_format() {
     let forms = SecretForms::new(&["failed".into(), "hunter22".into()]).into();
     let finished = |word: &str| {
         json!({ "event": "run_finished", "status": "failed", "message": format!("it said {word}"), "subgraph": "failed",
-            "engine_seconds": 0.0, "added_engine_seconds": null, "bytes_redone": 0,
+            "engine_seconds": 0.0, "added_engine_seconds": null, "bytes_redone": 0, "again": ["failed"],
             "kinds": [{ "seconds": 1.0, "needs": offshoot_graph::Needs { tags: vec![word.into()], ..Default::default() } }] })
     };
     let line = Line::deserialize(finished("hunter22")).unwrap();

@@ -1,7 +1,7 @@
 //! What a pipeline gives a run. It follows from the run's trigger and today's file, and is worked out for each root.
 
 use crate::{Pipeline, Result, Trigger};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 pub struct Rights<'a> {
     trigger: &'a Trigger,
@@ -29,17 +29,29 @@ impl<'a> Rights<'a> {
         places
     }
 
-    /// Today's value of the secret that the run's `parameters` know by that place. It blocks.
-    pub fn secret(&self, place: &str, parameters: &BTreeMap<String, String>) -> Result<String> {
+    /// Today's value for all the run's `parameters` that know their secret by that place. It blocks.
+    pub fn secret(&self, place: &str, parameters: &[String]) -> Result<String> {
         let Trigger { pipeline: name, ref_name, .. } = self.trigger;
         let pipeline =
             self.pipeline.ok_or_else(|| format!("the run's pipeline `{name}` has left the service's file"))?;
-        let is_wanted = |(parameter, _): &(&String, _)| parameters.get(*parameter).is_some_and(|it| it == place);
-        match pipeline.secrets.iter().find(is_wanted).filter(|_| self.is_protected) {
-            Some((_, today)) => offshoot_run::secrets::read_text(today, &pipeline.folder),
+        let today = |parameter: &String| match pipeline.secrets.get(parameter).filter(|_| self.is_protected) {
+            Some(today) => offshoot_run::secrets::read_text(today, &pipeline.folder),
             None => Err(format!(
-                "the pipeline `{name}` no longer gives `{ref_name}` the secret `{place}`, which this run began with. A rerun \
-                 gets what it gives now"
+                "the pipeline `{name}` no longer gives `{ref_name}` the secret `{place}` as `{parameter}`, which this run began \
+                 with. A rerun gets what it gives now"
+            )),
+        };
+        let is_plain_text = |name: &String| {
+            !pipeline.secrets.contains_key(name) && pipeline.parameters.get(name).is_some_and(|text| text == place)
+        };
+        let values =
+            parameters.iter().filter(|name| !is_plain_text(name)).map(today).collect::<Result<BTreeSet<_>>>()?;
+        match Vec::from_iter(values).as_slice() {
+            [value] => Ok(value.clone()),
+            _ => Err(format!(
+                "the pipeline `{name}` no longer gives one secret to `{}`, which shared `{place}` as this run began. A rerun gets \
+                 what it gives now",
+                parameters.join("` and `")
             )),
         }
     }

@@ -148,6 +148,39 @@ fn a_branch_that_is_no_longer_the_default_one_loses_the_secrets() {
 }
 
 #[test]
+fn parameters_that_shared_a_place_never_get_one_anothers_secret() {
+    let program = NOTING.replace("key: Option<Secret>", "key: Option<Secret>, boss: Option<Secret>");
+    let file = |secrets: &str| format!("poll = '1h'\nsecrets = {{ {secrets} }}");
+    let mut team = Team::new(Flavour::GitHub, &program, &file("boss = 'file:web.key', key = 'file:web.key'"));
+    team.service.write("boss.key", "the-key-of-the-boss");
+    team.start(&[]);
+    let (_, id) = team.push("main", &[]);
+    assert_eq!(seen_by(&team, &id).as_deref(), Some("the-key-of-the-team"));
+    for (secrets, expected) in [
+        ("boss = 'file:boss.key', key = 'file:web.key'", None),
+        ("boss = 'file:web.key'", None),
+        ("boss = 'file:boss.key', key = 'file:boss.key'", Some("the-key-of-the-boss")),
+    ] {
+        team.configure(&file(secrets));
+        team.service.order(&id, "resume", 200);
+        assert_eq!(seen_by(&team, &id).as_deref(), expected, "{secrets}");
+    }
+}
+
+#[test]
+fn a_run_with_no_secret_or_place_needs_no_word_from_its_repository() {
+    let mut team = Team::new(Flavour::GitHub, NOTING, "poll = '1h'");
+    team.start(&[]);
+    let (_, id) = team.push("main", &[]);
+    assert_eq!(seen_by(&team, &id).as_deref(), Some("none"));
+    team.service.kill();
+    team.service.shell("rm -r .offshoot/service/mirrors; mv repo away");
+    team.start(&[]);
+    team.service.order(&id, "resume", 200);
+    assert_eq!(seen_by(&team, &id).as_deref(), Some("none"));
+}
+
+#[test]
 fn a_teams_name_stays_with_the_pipeline_or_the_lone_token_that_had_it_first() {
     let mut team = Team::new(Flavour::GitHub, NOTING, "team = 'deploy'");
     let tokens = "the-long-token-of-lone lone\n";

@@ -10,7 +10,7 @@ use offshoot_run::secrets::Sent;
 use std::sync::Arc;
 
 impl Queue {
-    /// Until the repository has been listed, the run's ref counts as its default one. No root starts on that.
+    /// Until the repository has been listed, the run's ref counts as its default one. No root gets anything by that.
     fn with_rights<T>(&self, trigger: &Trigger, team: &str, job: impl FnOnce(Rights<'_>) -> T) -> T {
         let pipeline = self.pipeline_of(trigger, team).ok();
         let default = pipeline.as_ref().and_then(|pipeline| self.last_default(pipeline));
@@ -38,6 +38,7 @@ impl Queue {
         self.reload_pipelines().await;
         if let Ok(pipeline) = self.pipeline_of(trigger, team)
             && trigger.is_protected
+            && !(submission.secrets.is_empty() && pipeline.places.is_empty())
             && !pipeline.protects(trigger.kind, &trigger.ref_name, None)
             && self.last_default(&pipeline).is_none()
         {
@@ -53,7 +54,10 @@ impl Queue {
         let (queue, trigger, team) = (self.clone(), trigger.clone(), team.to_owned());
         let (places, parameters) = (submission.secrets.clone().into_keys(), submission.parameters.clone());
         let read = move |rights: Rights<'_>| -> Result<Sent, String> {
-            places.map(|place| rights.secret(&place, &parameters).map(|value| (place, value))).collect()
+            let sharing = |place: &String| {
+                Vec::from_iter(parameters.iter().filter(|(_, it)| *it == place).map(|(name, _)| name.clone()))
+            };
+            places.map(|place| rights.secret(&place, &sharing(&place)).map(|value| (place, value))).collect()
         };
         blocking(move || queue.with_rights(&trigger, &team, read).map_err(Error::Invalid)).await
     }
