@@ -19,6 +19,7 @@ mod relative_names;
 mod returning;
 mod state;
 mod token;
+mod turn;
 
 pub use offshoot_builtins::record;
 pub use offshoot_builtins::typed::{Data, Emitter, Fault, Parameters, Transform, transform};

@@ -4,6 +4,7 @@
 //! still does, it can't reach a sink, the journal or a `once` command.
 
 mod commands;
+mod copied_state;
 mod copy_rate;
 mod dormancy;
 mod ending;
@@ -22,6 +23,8 @@ mod roster;
 mod standing;
 mod suspects;
 mod validation;
+
+pub(crate) use ending::FINALLY_STEP;
 
 use crate::checkpoints::{CheckpointStore, Path};
 use crate::deadlines::Deadlines;
@@ -198,6 +201,9 @@ impl Coordinator {
             bytes_redone: 0,
         };
         let checkpoints = coordinator.replay(run.records, checkpoints)?;
+        if ended.is_none() {
+            coordinator.check_copy_may_publish(&checkpoints)?;
+        }
         coordinator.outwait_earlier_root();
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}
