@@ -2,7 +2,7 @@
 
 use crate::error::{Error, Result};
 use offshoot_core::Secrets;
-use offshoot_graph::{Program, Type, Value};
+use offshoot_graph::{Expr, Program, Type, Value};
 use offshoot_os::supervise::{Exposure, conceal_memory, conceal_variables};
 use offshoot_storage::confinement;
 use std::collections::BTreeMap;
@@ -24,6 +24,16 @@ fn places<'a>(program: &'a Program, arguments: &'a [Value]) -> impl Iterator<Ite
         Type::Option(item) if **item == Type::Secret => Some((&*parameter.name, value.as_slice().first()?)),
         _ => None,
     })
+}
+
+/// The places of those that `finally` takes.
+pub fn of_finally(program: &Program, arguments: &[Value]) -> Vec<String> {
+    let given = program.finally.iter().flat_map(|&id| &program.graphs[id as usize].nodes).flat_map(|node| &node.args);
+    let taken = Vec::from_iter(given.filter_map(|argument| match argument {
+        Expr::Var(number) => program.parameters.get(*number as usize).map(|it| &*it.name),
+        _ => None,
+    }));
+    places(program, arguments).filter(|(name, _)| taken.contains(name)).map(|(_, place)| place.to_text()).collect()
 }
 
 fn wrong(name: &str, why: impl std::fmt::Display) -> Error {

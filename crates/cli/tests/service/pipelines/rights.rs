@@ -181,6 +181,31 @@ fn a_run_with_no_secret_or_place_needs_no_word_from_its_repository() {
 }
 
 #[test]
+fn a_withdrawn_secret_stops_only_a_finally_that_takes_it() {
+    const PROGRAM: &str = r#"
+treatment main(gate: String, key: Option<Secret>, other: Option<Secret>, same: Option<Secret> = key) {
+    sh('''true''', env: { KEY: key, OTHER: other, SAME: same }, after: [approval("go")])
+}
+treatment finally(gate: String, same: Option<Secret>) {
+    sh('''echo "$KEY" > "$GATE.seen"''', env: { GATE: gate, KEY: same })
+}"#;
+    let file =
+        |secrets: &str| format!("poll = '1h'\noptions = {{ lease = '5s', grace = '0s' }}\nsecrets = {{ {secrets} }}");
+    let (key, other) = ("key = 'file:web.key'", "other = 'file:other.key'");
+    let mut team = Team::new(Flavour::GitHub, PROGRAM, "poll = '1h'");
+    team.service.write("other.key", "another-key");
+    team.start(&[]);
+    for (left, expected) in [(key, Some("the-key-of-the-team")), (other, None)] {
+        team.configure(&file(&format!("{key}, {other}")));
+        let (_, id) = team.push("main", &[("left", left)]);
+        eventually("its wait", || (team.service.get(&format!("/v1/runs/{id}"))["status"] == "waiting").then_some(()));
+        team.configure(&file(left));
+        team.service.order(&id, "cancel", 200);
+        assert_eq!(seen_by(&team, &id).as_deref(), expected, "{left}");
+    }
+}
+
+#[test]
 fn a_teams_name_stays_with_the_pipeline_or_the_lone_token_that_had_it_first() {
     let mut team = Team::new(Flavour::GitHub, NOTING, "team = 'deploy'");
     let tokens = "the-long-token-of-lone lone\n";

@@ -2,8 +2,9 @@
 
 use super::submitting::{MIRRORS, with_mirror};
 use crate::model::{Run, Submission};
-use crate::queue::{Queue, lost_key};
-use crate::{Error, Result, blocking};
+use crate::queue::{Queue, admission, lost_key, rows::Row};
+use crate::{Error, Result, blocking, random_hex};
+use offshoot_custody::StartMode;
 use offshoot_graph::Confinement;
 use offshoot_pipelines::{Mirror, Pipeline, Rights, Trigger};
 use offshoot_run::secrets::Sent;
@@ -29,12 +30,15 @@ impl Queue {
     }
 
     /// Call it before each root. Gives today's values of the secrets that the `submission` names, or refuses the root.
+    /// One that only ends the run needs just those that `finally` takes.
     pub(in crate::queue) async fn renew_rights(
         self: &Arc<Self>,
+        row: &Row,
         trigger: &Trigger,
-        team: &str,
         submission: &Submission,
+        mode: &StartMode,
     ) -> Result<Sent> {
+        let team = &row.run.team;
         self.reload_pipelines().await;
         if let Ok(pipeline) = self.pipeline_of(trigger, team)
             && trigger.is_protected
@@ -51,14 +55,26 @@ impl Queue {
         if !submission.secrets.is_empty() && !submission.encrypted_parameters.is_empty() {
             return Err(Error::Invalid(lost_key("parameters")));
         }
-        let (queue, trigger, team) = (self.clone(), trigger.clone(), team.to_owned());
-        let (places, parameters) = (submission.secrets.clone().into_keys(), submission.parameters.clone());
-        let read = move |rights: Rights<'_>| -> Result<Sent, String> {
-            let sharing = |place: &String| {
-                Vec::from_iter(parameters.iter().filter(|(_, it)| *it == place).map(|(name, _)| name.clone()))
+        let (queue, trigger, team, submission) = (self.clone(), trigger.clone(), team.clone(), submission.clone());
+        let (edition, only_ends) = (row.edition, matches!(mode, StartMode::WindUp(_)));
+        blocking(move || {
+            let is_unused = |place: &String| {
+                let program = admission::compile(&submission, edition, &queue.registry).ok()?;
+                let arguments = offshoot_lang::bind_arguments(&program, &submission.arguments()).ok()?;
+                Some(!offshoot_run::secrets::of_finally(&program, &arguments).contains(place))
             };
-            places.map(|place| rights.secret(&place, &sharing(&place)).map(|value| (place, value))).collect()
-        };
-        blocking(move || queue.with_rights(&trigger, &team, read).map_err(Error::Invalid)).await
+            let value = |rights: &Rights<'_>, place: &String| {
+                let sharing = submission.parameters.iter().filter(|(_, it)| *it == place).map(|(name, _)| name.clone());
+                match rights.secret(place, &Vec::from_iter(sharing)) {
+                    // No command will get this stand-in, and the root still masks the values that the run has had.
+                    Err(_) if only_ends && is_unused(place) == Some(true) => random_hex(16),
+                    value => value.map_err(Error::Invalid),
+                }
+            };
+            queue.with_rights(&trigger, &team, |rights| {
+                submission.secrets.keys().map(|place| Ok((place.clone(), value(&rights, place)?))).collect()
+            })
+        })
+        .await
     }
 }

@@ -187,7 +187,7 @@ impl Supervisor {
         let submission =
             submission.map(|it| self.queue.keys.decrypt_parameters(&self.row.run.id, it.clone()).unwrap_or(it));
         let secrets = match self.row.run.trigger.as_ref().zip(submission.as_ref()) {
-            Some((trigger, submission)) => self.queue.renew_rights(trigger, &self.row.run.team, submission).await?,
+            Some((trigger, submission)) => self.queue.renew_rights(&self.row, trigger, submission, &mode).await?,
             None => self.queue.keys.decrypt_secrets(&self.row.run.id, &secrets)?,
         };
         let submission = submission.map(|submission| crate::model::Submission { secrets, ..submission });
