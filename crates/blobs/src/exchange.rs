@@ -9,7 +9,7 @@ use crate::listing::{Listing, Page};
 use crate::receipts::Receipts;
 use crate::{Hash, Store, damaged, store};
 use bytes::Bytes;
-use offshoot_graph::objects::{Changed, Check, ObjectRange, ReadError};
+use offshoot_graph::objects::{Check, ObjectRange, ReadError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -211,7 +211,7 @@ impl Exchange {
 
     pub(crate) fn ask_root(&self, snapshot: u64, wish: Wish, is_wanted: &dyn Fn() -> bool) -> io::Result<Reply> {
         match is_wanted().then(|| self.ask(self.root, &Request { snapshot, wish }, is_wanted)).flatten() {
-            Some(Reply::Changed(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, Changed(why))),
+            Some(Reply::Changed(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, ReadError::Changed(why))),
             Some(Reply::Refused(why)) => Err(io::Error::new(io::ErrorKind::Interrupted, why)),
             reply => reply.ok_or(io::ErrorKind::TimedOut.into()),
         }
@@ -235,9 +235,10 @@ impl Exchange {
 
     /// It blocks.
     pub fn answer(&self, request: Request) -> Reply {
-        let refuse =
-            |error| (if Changed::is_behind(&error) { Reply::Changed } else { Reply::Refused })(error.to_string());
-        self.try_to_answer(request).unwrap_or_else(refuse)
+        self.try_to_answer(request).unwrap_or_else(|error| match ReadError::behind(&error) {
+            Some(ReadError::Changed(why)) => Reply::Changed(why.clone()),
+            _ => Reply::Refused(error.to_string()),
+        })
     }
 
     fn try_to_answer(&self, Request { snapshot, wish }: Request) -> io::Result<Reply> {
@@ -332,7 +333,7 @@ fn read_chunks(
             }
             _ => {
                 let why = format!("`{}` has changed since the run first read it. Start a new run", path.display());
-                Err(io::Error::other(Changed(why)))
+                Err(io::Error::other(ReadError::Changed(why)))
             }
         }
     }))

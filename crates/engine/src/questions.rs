@@ -9,6 +9,7 @@ use bytes::Bytes;
 use offshoot_commands::FolderLine;
 use offshoot_core::Peer;
 use offshoot_graph::StepId;
+use offshoot_graph::objects::ReadError;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -44,12 +45,12 @@ enum Answer {
 #[derive(Serialize, Deserialize)]
 enum Message {
     Question { number: u64, question: Question },
-    Answer { number: u64, answer: Result<Answer, String> },
+    Answer { number: u64, answer: Result<Answer, ReadError> },
 }
 
 pub struct Askers {
     /// Those who wait for an answer, by the number of their question.
-    waiting: Mutex<HashMap<u64, mpsc::Sender<Result<Answer, String>>>>,
+    waiting: Mutex<HashMap<u64, mpsc::Sender<Result<Answer, ReadError>>>>,
     room: Arc<Semaphore>,
     /// What is held of that for the blobs that are yet to come.
     turns: Mutex<HashMap<u64, OwnedSemaphorePermit>>,
@@ -100,6 +101,10 @@ fn answer(driver: &Driver, question: Question) -> io::Result<Answer> {
             all.ok_or(ErrorKind::NotConnected)?
                 .answer(driver.incarnation(), step, attempt, request)
                 .map(Answer::Checkpoint)
+                .map_err(|error| match offshoot_s3::Error::behind(&error) {
+                    Some(cause) if cause.is_outage => io::Error::other(ReadError::Outage(error.to_string())),
+                    _ => error,
+                })
         }
     }
 }
@@ -159,7 +164,9 @@ async fn answer_in_turn(driver: Driver, from: Peer, number: u64, question: Quest
     };
     askers.turns.lock().extend(room.take_if(|_| is_turn).map(|room| (number, room)));
     driver.in_background(move |driver| {
-        let answer = answer(driver, question).map_err(|error| error.to_string());
+        let answer = answer(driver, question).map_err(|error| {
+            ReadError::behind(&error).cloned().unwrap_or_else(|| ReadError::Failed(error.to_string()))
+        });
         send(driver, from, Message::Answer { number, answer }, room);
     });
     if is_turn {

@@ -30,32 +30,33 @@ pub enum BodyPart {
     Object(ObjectRange),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+/// It may be the cause of an [`std::io::Error`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReadError {
     /// That version is gone.
     Changed(String),
+    /// The request was given up, and might succeed later.
+    Outage(String),
     Failed(String),
 }
 
+impl ReadError {
+    pub fn behind(error: &std::io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl std::fmt::Display for ReadError {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (Self::Changed(why) | Self::Outage(why) | Self::Failed(why)) = self;
+        out.write_str(why)
+    }
+}
+
+impl std::error::Error for ReadError {}
+
 /// Takes the next part from the front of some records, which may be cut anywhere. `None` once they are used up.
 pub type BodyParser = Box<dyn FnMut(&mut Bytes) -> Result<Option<BodyPart>, String> + Send>;
-/// A source isn't what the run first read. It is the cause of an [`std::io::Error`].
-#[derive(Debug)]
-pub struct Changed(pub String);
-
-impl Changed {
-    pub fn is_behind(error: &std::io::Error) -> bool {
-        error.get_ref().is_some_and(|cause| cause.is::<Self>())
-    }
-}
-
-impl std::fmt::Display for Changed {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        out.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Changed {}
 
 pub type ObjectRead = Pin<Box<dyn Future<Output = Result<Bytes, ReadError>> + Send>>;
 

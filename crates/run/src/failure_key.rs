@@ -72,9 +72,11 @@ impl FailureKey {
     }
 
     /// For what [`OwnKey::save_in`] has written.
-    pub fn decrypt_key(&self, saved: &mut [u8]) -> io::Result<Self> {
-        let key = self.decrypt(saved)?.try_into().map(Self);
-        key.map_err(|_| io::Error::other("the store was out of reach when it was saved"))
+    pub fn of_root(url: &str, saved: &mut [u8]) -> io::Result<Self> {
+        if saved.is_empty() {
+            return Err(io::Error::other("the store was out of reach when it was saved"));
+        }
+        Self::read(url)?.decrypt(saved)?.try_into().map(Self).map_err(|_| io::Error::other("its key is damaged"))
     }
 
     pub fn read(url: &str) -> io::Result<Self> {

@@ -27,7 +27,7 @@ impl Objects for Store {
             match async { Task::spawn(reach::read(self, range))?.await }.await {
                 Ok(Some(data)) => Ok(data),
                 Ok(None) => changed(url).map_err(|fault| ReadError::Changed(message(fault))),
-                Err(fault) => Err(ReadError::Failed(message(fault))),
+                Err(fault) => Err(read_error(fault)),
             }
         })
     }
@@ -35,7 +35,7 @@ impl Objects for Store {
     fn check(self: Arc<Self>, range: ObjectRange) -> CheckSought {
         Box::pin(async move {
             let checksum = async { Task::spawn(reach::checksum(self, range))?.await }.await;
-            let checksum = checksum.map_err(|fault| ReadError::Failed(message(fault)))?;
+            let checksum = checksum.map_err(read_error)?;
             Ok(checksum.map(|checksum| Box::new(Comparing(checksum.compare())) as Box<dyn Check>))
         })
     }
@@ -51,6 +51,10 @@ impl Check for Comparing {
     fn finish(self: Box<Self>) -> Result<(), String> {
         self.0.finish()
     }
+}
+
+fn read_error(fault: Fault) -> ReadError {
+    if let Fault::Outage(why) = fault { ReadError::Outage(why) } else { ReadError::Failed(message(fault)) }
 }
 
 fn message(fault: Fault) -> String {

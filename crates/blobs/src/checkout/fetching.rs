@@ -5,7 +5,7 @@ use crate::following::{Asker, Follower};
 use crate::listing::{Listing, Page, decode_page};
 use crate::{Hash, damaged, shortened};
 use bytes::Bytes;
-use offshoot_graph::objects::{Changed, ObjectRange, ReadError};
+use offshoot_graph::objects::{ObjectRange, ReadError};
 use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
@@ -100,8 +100,5 @@ fn read_objects(asker: Asker, places: &[ObjectRange]) -> io::Result<impl Iterato
 }
 
 pub fn refusal(error: ReadError) -> io::Error {
-    match error {
-        ReadError::Changed(why) => io::Error::new(io::ErrorKind::Interrupted, Changed(why)),
-        ReadError::Failed(why) => io::Error::new(io::ErrorKind::Interrupted, why),
-    }
+    io::Error::new(io::ErrorKind::Interrupted, error)
 }

@@ -5,7 +5,7 @@ use super::spare_folders::LOOK_LASTS;
 use super::{Attempt, Step, failure};
 use offshoot_filetree::Glob;
 use offshoot_graph::CommandOutcome::{
-    Failed, Killed, Lost, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
+    Failed, Killed, Lost, Outage, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
 };
 use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
@@ -61,12 +61,15 @@ impl Attempt {
     pub(super) async fn blame_disk(&self, folder: &Folder, result: Step<i64>) -> Step<i64> {
         if !matches!(
             result,
-            Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outdated(_))
+            Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outage(_) | Outdated(_))
         ) {
             self.check_disk_use(result == Ok(0)).await?;
         }
         let how = match &result {
-            Ok(0) | Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outdated(_)) => {
+            Ok(0)
+            | Err(
+                Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outage(_) | Outdated(_),
+            ) => {
                 return result;
             }
             Ok(status) | Err(Rejected(status)) => format!("status {status}"),

@@ -64,6 +64,7 @@ use crate::resources::Resources;
 use bytes::Bytes;
 use feeds::Feeds;
 use folder::Folder;
+use offshoot_graph::objects::ReadError;
 use offshoot_graph::{CommandEvent, CommandOption, CommandOutcome, CommandOutput, CommandSpec};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::AtomicBool;
@@ -325,6 +326,7 @@ impl Attempt {
         if let CommandOutcome::Failed(why)
         | CommandOutcome::OverLimit(why)
         | CommandOutcome::Trouble(why)
+        | CommandOutcome::Outage(why)
         | CommandOutcome::Outdated(why) = &mut outcome
         {
             *why = String::from_utf8_lossy(&masked(std::mem::take(why).into(), &self.secrets)).into();
@@ -424,6 +426,7 @@ impl Attempt {
                 | CommandOutcome::OverMemory(_)
                 | CommandOutcome::OverRequest(_)
                 | CommandOutcome::Trouble(_)
+                | CommandOutcome::Outage(_)
                 | CommandOutcome::Outdated(_),
             ) => result,
             _ => emitted.flatten().and(result),
@@ -531,7 +534,13 @@ fn failure(context: &str, error: io::Error) -> CommandOutcome {
 /// For the engine's own, which no program may take for the command's failure.
 fn trouble(context: &str, error: io::Error) -> CommandOutcome {
     let is_limit = offshoot_os::is_disk_full(&error) || offshoot_os::supervise::is_shortage(&error);
-    (if is_limit { CommandOutcome::OverLimit } else { CommandOutcome::Trouble })(format!("{context}: {error}"))
+    let outcome = match ReadError::behind(&error) {
+        Some(ReadError::Changed(_)) => CommandOutcome::Outdated,
+        Some(ReadError::Outage(_)) => CommandOutcome::Outage,
+        _ if is_limit => CommandOutcome::OverLimit,
+        _ => CommandOutcome::Trouble,
+    };
+    outcome(format!("{context}: {error}"))
 }
 
 /// Cuts short an attempt that was killed. Nobody hears of it.

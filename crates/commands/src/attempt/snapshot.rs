@@ -168,9 +168,7 @@ impl Tree {
 fn blame(error: io::Error) -> CommandOutcome {
     const CONTEXT: &str = "its files could not be laid out";
     match error.kind() {
-        _ if offshoot_graph::objects::Changed::is_behind(&error) => {
-            CommandOutcome::Outdated(format!("{CONTEXT}: {error}"))
-        }
+        _ if offshoot_graph::objects::ReadError::behind(&error).is_some() => trouble(CONTEXT, error),
         // A guard that failed has removed them, or a cleaner of temporary files. Or the root is out of reach.
         ErrorKind::NotFound | ErrorKind::TimedOut => CommandOutcome::Lost,
         ErrorKind::Interrupted | ErrorKind::InvalidData => trouble(CONTEXT, error),

@@ -452,6 +452,7 @@ impl Execution {
             | CommandOutcome::OverMemory(why)
             | CommandOutcome::OverRequest(why)
             | CommandOutcome::Trouble(why)
+            | CommandOutcome::Outage(why)
             | CommandOutcome::Outdated(why) => Some(why.clone()),
             _ => None,
         };
@@ -467,6 +468,7 @@ impl Execution {
             | CommandOutcome::OverMemory(_)
             | CommandOutcome::OverRequest(_)
             | CommandOutcome::Trouble(_)
+            | CommandOutcome::Outage(_)
             | CommandOutcome::Outdated(_) => (CommandEnding::Failed, None),
         };
         if std::mem::take(&mut run.is_announced) {
@@ -1035,6 +1037,9 @@ impl Execution {
                 });
             }
             CommandOutcome::Trouble(why) => return self.check(id, Err(Fault::Trouble(why))),
+            CommandOutcome::Outage(why) => {
+                return self.fail(super::node::outcome(&self.node_name(id), Fault::Outage(why)));
+            }
             CommandOutcome::Outdated(why) => return self.check(id, Err(Fault::Outdated(why))),
             CommandOutcome::Rejected(code) => (code, format!("the command ended with status {code}")),
             CommandOutcome::TimedOut(code) => (code, TIMED_OUT.into()),

@@ -92,6 +92,8 @@ pub enum CommandOutcome {
     Trouble(String),
     /// Nor this: a source isn't what the run first read.
     Outdated(String),
+    /// Nor this: the store that has its files or its checkpoint is out of reach.
+    Outage(String),
     /// The guard killed it because the engine's lease ran out. This is no fault of the command.
     Lost,
     /// Its own process died of a SIGKILL that the guard didn't send. The system doesn't tell who did.

@@ -158,13 +158,13 @@ impl Reader {
     async fn fail(&self, error: ReadError) -> CommandOutcome {
         let (attempt, losses) = (&self.attempt, self.earlier_losses + 1);
         self.fetcher.losses.fetch_max(losses, Relaxed);
+        let last_word = |why| format!("{losses} attempts in a row could not read a mounted file: {why}");
         let outcome = match error {
             ReadError::Changed(why) => CommandOutcome::Outdated(why),
-            ReadError::Failed(why) if losses >= LOSSES_MAX => {
-                CommandOutcome::Trouble(format!("{losses} attempts in a row could not read a mounted file: {why}"))
-            }
-            ReadError::Failed(_) if attempt.voided.initialized() => CommandOutcome::Lost,
-            ReadError::Failed(why) => {
+            ReadError::Outage(why) if losses >= LOSSES_MAX => CommandOutcome::Outage(last_word(why)),
+            ReadError::Failed(why) if losses >= LOSSES_MAX => CommandOutcome::Trouble(last_word(why)),
+            _ if attempt.voided.initialized() => CommandOutcome::Lost,
+            ReadError::Outage(why) | ReadError::Failed(why) => {
                 attempt.say(&format!("[mounted: {why}]")).await;
                 CommandOutcome::Lost
             }

@@ -103,9 +103,9 @@ impl Remains {
         let mut bytes = fs::read(self.folder.join(name))?;
         match fs::read_to_string(self.folder.join(KEY_URL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(bytes),
-            url => match (FailureKey::read(&url?)?, fs::read(self.folder.join(OWN_KEY))) {
-                (key, Err(error)) if error.kind() == io::ErrorKind::NotFound => key.decrypt(&mut bytes),
-                (key, own) => key.decrypt_key(&mut own?)?.decrypt(&mut bytes),
+            url => match fs::read(self.folder.join(OWN_KEY)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => FailureKey::read(&url?)?.decrypt(&mut bytes),
+                own => FailureKey::of_root(&url?, &mut own?)?.decrypt(&mut bytes),
             },
         }
     }

@@ -1,0 +1,1 @@
+../cache-outage-reruns-failed-run/relay.py

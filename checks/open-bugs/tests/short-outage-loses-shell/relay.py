@@ -1,0 +1,1 @@
+../../../cases/cache-outage-reruns-failed-run/relay.py
