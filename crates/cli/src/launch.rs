@@ -244,6 +244,7 @@ impl Ready {
         let turn = briefing.as_ref().and_then(|briefing| briefing.kept_turn.clone());
         options.timeout = turn.as_ref().and_then(|turn| turn.timeout_left).or(options.timeout);
         let launch = Launch {
+            release: record.sources.release(),
             kept_turn: turn,
             secret_history,
             was_given_login: record.arguments.iter().any(|argument| offshoot_run::secrets::has_login(argument)),

@@ -125,7 +125,8 @@ impl Live {
         };
         runner.keep_folders(host, crate::questions::folder_line(&driver, None, None));
         runner.keep_checkpoints(crate::questions::checkpoint_line(&driver, None));
-        let checkpoints = Arc::new(Checkpoints::new(&root.place));
+        let own_id = (launch.release >= offshoot_graph::Release::V0_6).then_some(&*launch.id);
+        let checkpoints = Arc::new(Checkpoints::new(&root.place, own_id));
         let has_checkpoints = has_command_with(&program, &[CommandOption::Checkpoint]);
         let membership = Membership { keys: RunKeys::generate(), settings: settings.clone(), memory_bytes };
         let leases = LeaseThread::start().map_err(cannot("start a thread"))?;

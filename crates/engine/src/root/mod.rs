@@ -121,6 +121,8 @@ pub struct Launch {
     pub name: String,
     /// As in its record.
     pub id: String,
+    /// The one that began it.
+    pub release: offshoot_graph::Release,
     pub program: Program,
     pub arguments: Vec<Value>,
     pub secrets: Secrets,

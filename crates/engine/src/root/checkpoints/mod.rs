@@ -71,9 +71,10 @@ fn folder_of(step: StepId) -> String {
 }
 
 impl Checkpoints {
-    /// `state` is a folder or an `s3://` URL. Nothing is made there until a checkpoint comes.
-    pub fn new(state: &Path) -> Self {
-        let (place, (steps, retired, turns, is_cleared)) = (Place::new(state), Default::default());
+    /// `state` is a folder or an `s3://` URL. Nothing is made there until a checkpoint comes. A run from before 0.6.0
+    /// gives no id.
+    pub fn new(state: &Path, run: Option<&str>) -> Self {
+        let (place, (steps, retired, turns, is_cleared)) = (Place::new(state, run), Default::default());
         let writes = matches!(place, Place::Bucket(_)).then(AtomicU64::default);
         Self { place, writes, steps, retired, turns, is_cleared }
     }
@@ -250,7 +251,7 @@ mod tests {
     #[test]
     fn only_the_latest_attempt_saves_and_only_its_newest_stays() {
         let state = tempfile::tempdir().unwrap();
-        let all = Checkpoints::new(state.path());
+        let all = Checkpoints::new(state.path(), None);
         let ask = |attempt, request| all.answer(1, [0; 16], attempt, request).unwrap();
         assert_eq!(ask(1, Request::Open), Reply::Missing);
         [7, 8].into_iter().for_each(|pack| assert_eq!(save(&all, 0, 1, pack).unwrap(), Reply::Done));
@@ -264,7 +265,7 @@ mod tests {
     #[test]
     fn an_attempt_goes_on_saving_at_the_next_root_and_the_replaced_one_spoils_nothing() {
         let state = tempfile::tempdir().unwrap();
-        let as_in_bucket = |()| Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path()) };
+        let as_in_bucket = |()| Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path(), None) };
         let [old, new] = [(); 2].map(as_in_bucket);
         let ask = |request| new.answer(2, [0; 16], 1, request).unwrap();
         let naming = |pack| Manifest { files: vec![[pack; 32]], ..Manifest::default() };
@@ -288,7 +289,7 @@ mod tests {
     #[test]
     fn a_removal_that_arrives_late_spares_a_later_pack_with_the_same_bytes() {
         let state = tempfile::tempdir().unwrap();
-        let all = Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path()) };
+        let all = Checkpoints { writes: Some(0.into()), ..Checkpoints::new(state.path(), None) };
         let (folder, mut doomed) = (folder_of([0; 16]), Vec::new());
         save(&all, 0, 1, 7).unwrap();
         all.place.list(&folder, |name, _| doomed.push(name.to_owned())).unwrap();
@@ -305,7 +306,7 @@ mod tests {
     #[test]
     fn those_of_finished_commands_go_oldest_first_unless_the_command_runs_again() {
         let state = tempfile::tempdir().unwrap();
-        let all = Checkpoints::new(state.path());
+        let all = Checkpoints::new(state.path(), None);
         let ask =
             |step: usize, attempt, request| all.answer(1, (step as u128).to_be_bytes(), attempt, request).unwrap();
         for step in 0..3 {

@@ -26,9 +26,13 @@ fn found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Place {
-    pub fn new(state: &Path) -> Self {
+    /// A prefix may outlive its run's record, so there each `run` has a folder of its own.
+    pub fn new(state: &Path, run: Option<&str>) -> Self {
+        let own = run.map(|id| format!("/{id}")).unwrap_or_default();
         match state.to_str().filter(|url| Location::is_object(url.as_bytes())) {
-            Some(url) => Self::Bucket(format!("{}/{NOTES_FOLDER}/{CHECKPOINTS_FOLDER}", url.trim_end_matches('/'))),
+            Some(url) => {
+                Self::Bucket(format!("{}/{NOTES_FOLDER}/{CHECKPOINTS_FOLDER}{own}", url.trim_end_matches('/')))
+            }
             None => Self::Disk(state.join(CHECKPOINTS_FOLDER)),
         }
     }
