@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 pub const BEGUN: &str = "";
 /// After this many commits with no success, the next has no base.
 const TRIED_MAX: usize = 64;
+/// In `tried`, it follows an earlier commit that was built again, whose success is no base for later ones.
+const AGAIN: &str = " again";
 
 /// By ref. A branch's scheduled runs have one of their own, and so has the schedule itself.
 pub type Heads = BTreeMap<String, Head>;
@@ -24,7 +26,7 @@ pub struct Head {
     pub is_closed: bool,
     /// The Unix time that a scheduled run was for.
     pub due: Option<i64>,
-    /// A branch's last commit whose run succeeded, and those that have got a run since.
+    /// A branch's last commit whose run succeeded, and those that have got a run since, in that order.
     pub passed: Option<String>,
     pub tried: Vec<String>,
 }
@@ -37,10 +39,28 @@ impl Head {
         }
     }
 
-    pub(crate) fn note_try(&mut self) {
-        self.tried.push(self.commit.clone());
+    /// Call it in the transaction that accepts a rerun on this branch, which may put back what later commits have replaced.
+    pub fn note_rerun(&mut self, commit: &str) {
+        if commit != self.commit {
+            self.note_try(format!("{commit}{AGAIN}"));
+        }
+    }
+
+    /// Its commit, if that was only noted or 0.5.0 built it. It may have been deployed all the same.
+    pub(crate) fn untried(&self) -> Option<String> {
+        let is_known = self.passed.iter().chain(&self.tried).any(|it| *it == self.commit);
+        (!is_known && !self.commit.is_empty()).then(|| self.commit.clone())
+    }
+
+    /// The commits that may have acted since the last success.
+    pub(crate) fn built(&self) -> Vec<String> {
+        self.tried.iter().map(|it| it.trim_end_matches(AGAIN).into()).chain(self.untried()).collect()
+    }
+
+    pub(crate) fn note_try(&mut self, entry: String) {
+        self.tried.push(entry);
         if self.tried.len() > TRIED_MAX {
-            self.tried.remove(0);
+            self.tried.drain(..self.tried.len() - TRIED_MAX);
             self.passed = None;
         }
     }

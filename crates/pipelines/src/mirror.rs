@@ -141,14 +141,21 @@ impl Mirror {
         String::from_utf8(self.git(&["merge-base", one, other]).ok()?).ok().map(|id| id.trim().into())
     }
 
-    /// Without a base, every file is. One that was renamed is there under both names.
+    /// Without a base, every file is, and each that has gone. One that was renamed is there under both names.
     pub fn changed(&self, Trigger { base, tried, commit, .. }: &Trigger) -> Result<Vec<String>> {
         let differing =
             |other: &String| self.git(&["diff-tree", "-r", "-z", "--name-only", "--no-renames", other, commit]);
         let names = match base {
-            Some(base) => tried.iter().chain([base]).map(differing).collect::<Result<Vec<_>>>()?.concat(),
-            None => self.git(&["ls-tree", "-r", "-z", "--name-only", commit])?,
+            Some(base) => tried.iter().chain([base]).map(differing).collect::<Result<Vec<_>>>()?,
+            None => {
+                // After a force-push, the server may no longer have one that this mirror lacks.
+                let fetch = ["fetch", "--quiet", "--no-tags", "--no-recurse-submodules", "--", &self.remote.url];
+                let is_there = |id: &&String| self.has(id) || self.git(&[&fetch[..], &[id.as_str()]].concat()).is_ok();
+                let all = self.git(&["ls-tree", "-r", "-z", "--name-only", commit]);
+                tried.iter().filter(is_there).map(differing).chain([all]).collect::<Result<Vec<_>>>()?
+            }
         };
+        let names = names.concat();
         let names = BTreeSet::from_iter(names.split(|&byte| byte == 0).filter(|name| !name.is_empty()));
         Ok(names.into_iter().map(|name| String::from_utf8_lossy(name).into()).collect())
     }

@@ -4,6 +4,7 @@ use crate::head::BEGUN;
 use crate::view::{Step, View, pass_over, scheduled, timer};
 use crate::{Head, Heads, Hint, Kind, Listing, Move, Pipeline, PullRequest, Result, Trigger};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// All that is outside, for one pipeline: the service's, or a simulator's.
 #[expect(async_fn_in_trait, reason = "each caller knows its world's type")]
@@ -95,11 +96,14 @@ impl<'a, W: World> Starts<'a, W> {
         self.begin().await?;
         let (mut view, mut result) = (self.view(None, true).await?, Ok(()));
         let is_pull = |name: &String| self.pipeline.kind_of(name) == Some(Kind::PullRequest);
-        if view.listing.commits.keys().any(is_pull) {
+        // A pull request that is deleted loses its ref.
+        let open = view.heads.iter().filter(|(_, head)| head.target.is_some() && !head.is_closed);
+        let refs = BTreeSet::from_iter(view.listing.commits.keys().chain(open.map(|(name, _)| name)).cloned());
+        if refs.iter().any(is_pull) {
             result = self.world.open_pulls().await.map(|pulls| view.pulls = Some(self.by_ref(pulls)));
         }
         let (mut notes, mut names, mut is_schedule_done) = (Vec::new(), Vec::new(), true);
-        for name in view.listing.commits.keys() {
+        for name in &refs {
             match view.step(name, false) {
                 // That a pull request is closed takes the forge's own word.
                 Some(Step::Note(change)) if !change.to.is_closed && !view.protects(Kind::Schedule, name) => {
@@ -250,21 +254,24 @@ impl<'a, W: World> Starts<'a, W> {
         commit: &str,
         view: &View<'_>,
     ) -> Result<(Option<String>, Vec<String>)> {
-        if let Some(Head { passed: Some(passed), tried, .. }) = view.heads.get(name).filter(|_| kind == Kind::Push) {
-            let mut has_only_grown = passed != commit && !tried.contains(passed);
-            for earlier in tried.iter().chain([passed]) {
+        let head = view.heads.get(name).filter(|_| kind == Kind::Push).cloned().unwrap_or_default();
+        let mut built = head.built();
+        if let Some(passed) = &head.passed {
+            let mut has_only_grown = passed != commit && !head.tried.contains(passed);
+            for earlier in built.iter().chain([passed]) {
                 has_only_grown =
                     has_only_grown && self.world.merge_base(earlier, commit).await?.as_ref() == Some(earlier);
             }
             if has_only_grown {
-                return Ok((Some(passed.clone()), tried.clone()));
+                return Ok((Some(passed.clone()), built));
             }
         }
         let main = Some(self.pipeline.main_ref(view.listing.default.as_deref()))
             .filter(|main| kind == Kind::Push && main != name && !view.protects(kind, name));
         let target = view.pull(name).map(|pull| pull.target.clone()).or(main);
         let Some((target, other)) = target.and_then(|target| view.listing.commits.get_key_value(&target)) else {
-            return Ok((None, Vec::new()));
+            built.extend(head.passed);
+            return Ok((None, built));
         };
         self.world.fetch(target, other).await?;
         Ok((self.world.merge_base(commit, other).await?, Vec::new()))

@@ -33,7 +33,7 @@ pub struct Trigger {
     pub commit: String,
     /// The commit that it is compared with.
     pub base: Option<String>,
-    /// The commits after `base` that have had runs, which may have acted.
+    /// The commits that have had runs since `base`, or else since the last success. Those may have acted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tried: Vec<String>,
     /// These three are a pull request's. Only GitLab's has the last, which is the name of its branch.

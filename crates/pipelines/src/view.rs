@@ -72,7 +72,8 @@ impl View<'_> {
         }
         change.to.count += 1;
         if kind == Kind::Push {
-            change.to.note_try();
+            change.to.tried.extend(head.filter(|_| same.is_none()).and_then(Head::untried));
+            change.to.note_try(change.to.commit.clone());
         }
         Some(Step::Start(kind, change))
     }
@@ -106,7 +107,7 @@ impl View<'_> {
         let note = |(name, commit): (&String, &String)| {
             let mut change = pass_over(&self.heads, name, commit);
             if change.to.passed.is_some() {
-                change.to.note_try();
+                change.to.note_try(commit.clone());
             } else if is_very_first && self.protects(Kind::Push, name) {
                 change.to.passed = Some(commit.clone());
             }

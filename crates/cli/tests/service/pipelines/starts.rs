@@ -1,7 +1,7 @@
 //! Which runs start, and with what. The simulator in `crates/pipelines` has the races, crashes and restores.
 
 use super::mock::{Flavour, GIT, HOOK_SECRET, Team, push_hook};
-use super::{JOBS, NO_POLLS, SHOWING, shown};
+use super::{JOBS, NO_POLLS, SHOWING, rerun, shown};
 use crate::support::{answer, assert_contains, eventually};
 use serde_json::json;
 
@@ -26,6 +26,27 @@ fn a_push_is_compared_with_the_last_success_and_with_every_commit_tried_since() 
 
     team.service.shell(&format!("cd repo; git update-ref refs/heads/main {passed}"));
     assert_eq!(compared("main", &[]).1, json!([null, [".ci/ci.flow", "a", "b"]]));
+}
+
+#[test]
+fn changed_has_what_a_rerun_put_back_and_what_a_force_push_removed() {
+    let mut team = Team::new(Flavour::GitHub, SHOWING, NO_POLLS);
+    team.start(&[]);
+    let compared = |files: &[_]| {
+        let (commit, run) = team.push("main", files);
+        let (event, _) = shown(&team, &run);
+        (commit, run, json!([event["base"], event["changed"]]))
+    };
+    let (first, run, _) = compared(&[("a", "1")]);
+    let (second, ..) = compared(&[("a", "2")]);
+    team.expect_success(rerun(&team, &run, json!({}), 201)["id"].as_str().unwrap());
+    let (third, _, got) = compared(&[("b", "1")]);
+    assert_eq!(got, json!([second, ["a", "b"]]));
+    assert_eq!(compared(&[("c", "1")]).2, json!([third, ["c"]]));
+
+    // The new mirror has never had the commits that the force-push drops.
+    team.service.shell(&format!("git -C repo update-ref refs/heads/main {first}; rm -r .offshoot/service/mirrors"));
+    assert_eq!(compared(&[]).2, json!([null, [".ci/ci.flow", "a", "b", "c"]]));
 }
 
 #[test]

@@ -43,6 +43,11 @@ fn a_commit_shows_the_worst_of_its_open_pull_requests_as_they_are_now() {
     set(1, "open", "main");
     await_state("failure");
     assert_eq!(team.runs(&commit).len(), 4);
+
+    // Gitea can delete one, and its ref with it.
+    team.service.shell("git -C repo update-ref -d refs/pull/1/head");
+    team.forge().pulls.remove("1");
+    await_state("success");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::Result;
 use crate::model::{Run, RunStatus};
 use crate::queue::database::{Db, from_json, values};
 use offshoot_core::Status;
-use offshoot_pipelines::{BEGUN, Head, Heads, Kind, Move};
+use offshoot_pipelines::{BEGUN, Head, Heads, Kind, Move, Trigger};
 use serde_json::json;
 
 pub fn get(db: &dyn Db, key: &str, name: &str) -> Result<Option<Head>> {
@@ -43,6 +43,15 @@ pub fn make(db: &dyn Db, pipeline: &str, key: &str, change: &Move) -> Result<boo
     put(db, key, &change.name, &change.to)?;
     let mut of_pulls = change.from.iter().chain([&change.to]).filter(|head| head.target.is_some());
     of_pulls.try_for_each(|head| boards::review_pulls(db, pipeline, &head.commit)).map(|()| true)
+}
+
+/// It belongs in the transaction that accepts the run.
+pub fn note_rerun(db: &dyn Db, run: &Run) -> Result {
+    let is_of_branch = |it: &&Trigger| run.rerun_of.is_some() && matches!(it.kind, Kind::Push | Kind::Schedule);
+    let Some(trigger) = run.trigger.as_ref().filter(is_of_branch) else { return Ok(()) };
+    let Some(mut head) = get(db, &trigger.pipeline_key(), &trigger.ref_name)? else { return Ok(()) };
+    head.note_rerun(&trigger.commit);
+    put(db, &trigger.pipeline_key(), &trigger.ref_name, &head)
 }
 
 /// It belongs in the transaction that ends the run.
