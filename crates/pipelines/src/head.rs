@@ -39,7 +39,7 @@ impl Head {
         }
     }
 
-    /// Call it in the transaction that accepts a rerun on this branch, which may put back what later commits have replaced.
+    /// A rerun of an earlier commit may put back what later ones have replaced.
     pub fn note_rerun(&mut self, commit: &str) {
         if commit != self.commit {
             self.note_try(format!("{commit}{AGAIN}"));

@@ -45,17 +45,17 @@ pub fn make(db: &dyn Db, pipeline: &str, key: &str, change: &Move) -> Result<boo
     of_pulls.try_for_each(|head| boards::review_pulls(db, pipeline, &head.commit)).map(|()| true)
 }
 
-/// It belongs in the transaction that accepts the run.
-pub fn note_rerun(db: &dyn Db, run: &Run) -> Result {
-    let is_of_branch = |it: &&Trigger| run.rerun_of.is_some() && matches!(it.kind, Kind::Push | Kind::Schedule);
-    let Some(trigger) = run.trigger.as_ref().filter(is_of_branch) else { return Ok(()) };
-    let Some(mut head) = get(db, &trigger.pipeline_key(), &trigger.ref_name)? else { return Ok(()) };
+/// Call it before a rerun is accepted. Its ending does so again, since a push that went before it may have succeeded.
+pub fn note_rerun(db: &dyn Db, trigger: &Trigger) -> Result {
+    let head = get(db, &trigger.pipeline_key(), &trigger.ref_name)?;
+    let Some(mut head) = head.filter(|_| matches!(trigger.kind, Kind::Push | Kind::Schedule)) else { return Ok(()) };
     head.note_rerun(&trigger.commit);
     put(db, &trigger.pipeline_key(), &trigger.ref_name, &head)
 }
 
 /// It belongs in the transaction that ends the run.
 pub fn note_ending(db: &dyn Db, run: &Run) -> Result {
+    run.trigger.iter().filter(|_| run.rerun_of.is_some()).try_for_each(|trigger| note_rerun(db, trigger))?;
     let has_succeeded = run.status == RunStatus::Ended(Status::Succeeded);
     let Some(trigger) = run.trigger.as_ref().filter(|it| has_succeeded && it.kind == Kind::Push) else { return Ok(()) };
     let Some(mut head) = get(db, &trigger.pipeline_key(), &trigger.ref_name)? else { return Ok(()) };

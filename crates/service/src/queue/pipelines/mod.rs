@@ -11,7 +11,7 @@ mod statuses;
 mod submitting;
 
 pub use boards::note_expiry;
-pub use heads::{forget_heads, note_ending, note_rerun};
+pub use heads::{forget_heads, note_ending};
 pub use intake::Intake;
 pub use statuses::tell_forge;
 

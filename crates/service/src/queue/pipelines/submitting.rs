@@ -111,7 +111,8 @@ impl Queue {
         };
         let listing = with_mirror(self, &pipeline, fetch).await?;
         trigger.is_protected &= pipeline.protects(trigger.kind, &trigger.ref_name, listing.default.as_deref());
-        self.filled(&pipeline, self.outline(&pipeline, trigger, &listing)).await
+        let submission = self.filled(&pipeline, self.outline(&pipeline, trigger.clone(), &listing)).await?;
+        self.database.write(move |db| super::heads::note_rerun(db, &trigger)).await.map(|()| submission)
     }
 }
 
