@@ -4,6 +4,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::progress::Progress;
 use crate::returning::WayBack;
+use crate::turn;
 use offshoot_core::{FailureKind, Outcome, Secrets, Status};
 use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
@@ -12,7 +13,7 @@ use offshoot_run::cache::PastFile;
 use offshoot_run::group::Place;
 use offshoot_run::secret_history::SecretHistory;
 use offshoot_run::term::Term;
-use offshoot_run::{Briefing, Cause, Ending, Options, Reason, Record, Refusal};
+use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -96,6 +97,7 @@ pub struct Prepared {
 /// The same with all that it needs from this machine.
 pub struct Ready {
     prepared: Prepared,
+    place: Option<Place>,
     secrets: Secrets,
     orchestrator: Orchestrator,
     events: Option<EventFile>,
@@ -105,21 +107,6 @@ pub struct Ready {
 impl Prepared {
     pub fn term(&self) -> Option<&Term> {
         self.briefing.as_ref()?.term.as_ref()
-    }
-
-    fn place(&self) -> Option<&Place> {
-        self.briefing.as_ref().and_then(|briefing| briefing.place.as_ref()).or(self.record.group.as_ref())
-    }
-
-    /// A run that is superseded is still owed its `finally`.
-    fn check_not_superseded(&self) -> Result {
-        let Some(place) = self.place().filter(|_| self.ended.is_none()) else { return Ok(()) };
-        let later = place
-            .superseder()
-            .map_err(|error| Error { kind: error.kind_of_failure(), ..Error::invalid(place.unreadable(&error)) })?;
-        let Some(message) = later.map(|later| place.superseded_by(&later)) else { return Ok(()) };
-        let status = if self.briefing.is_some() { Status::Cancelled } else { Status::Invalid };
-        Err(Error { status, ..Error::invalid(format!("{message}. Submit it again instead")) })
     }
 
     /// Finds whatever would keep the root from starting. The run's local folder must exist.
@@ -137,7 +124,12 @@ impl Prepared {
     }
 
     fn open_all(self, state: &Path, resumed: bool) -> Result<Ready> {
-        self.check_not_superseded()?;
+        let place = turn::place(state, &self.record, self.briefing.as_ref(), resumed)?;
+        // A run that can't go on is still owed its `finally`.
+        if self.ended.is_none() {
+            place.iter().try_for_each(|place| turn::check_not_superseded(place, self.briefing.is_some()))?;
+            self.briefing.is_none().then(|| turn::check_not_moved(state)).transpose()?;
+        }
         let way_back = WayBack::of(&self, state);
         let Self { record, program, arguments, options, briefing, .. } = &self;
         let sent = briefing.as_ref().map(|briefing| briefing.secrets.clone()).unwrap_or_default();
@@ -173,7 +165,7 @@ impl Prepared {
             EventFile::open_copy(path, resumed).map_err(cannot(format!("write events to `{}`", Path::display(path))))
         };
         let (orchestrator, events) = (orchestrator(options)?, copy.map(open).transpose()?);
-        Ok(Ready { prepared: self, secrets, orchestrator, events, way_back })
+        Ok(Ready { prepared: self, place, secrets, orchestrator, events, way_back })
     }
 }
 
@@ -206,8 +198,12 @@ impl Ready {
 
     /// An error means that nothing ran.
     pub fn run(self, root: Root, state: &Path, treatments: Treatments<'_>) -> Result<Outcome> {
-        let Self { prepared, secrets, orchestrator, events, way_back } = self;
-        let (group, step_seed) = (prepared.place().cloned(), prepared.record.step_seed());
+        let Self { prepared, place: group, secrets, orchestrator, events, way_back } = self;
+        if let Some(place) = group.as_ref().filter(|_| prepared.briefing.is_none() && prepared.ended.is_none()) {
+            turn::hold(place, state, &root.store(), &prepared.options)?;
+        }
+        crate::own_run::attach(&root.store(), state, &prepared.program)?;
+        let step_seed = prepared.record.step_seed();
         let fence = group.as_ref().map(|place| place.member.number);
         let Prepared { record, mut program, arguments, mut options, briefing, ended, .. } = prepared;
         let umask = record.umask.or_else(offshoot_os::own_umask);

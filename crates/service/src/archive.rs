@@ -7,7 +7,7 @@ use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse, take_attribute};
 use offshoot_graph::FileTime;
 use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
 use offshoot_storage::{BackedUpOutputs, Content, Remark};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc::SyncSender;
@@ -33,6 +33,8 @@ const REMARKS: [(Remark, &[u8]); 4] = [
     (Remark::Graft, b"offshoot: graft"),
     (Remark::Shortcut, b"offshoot: shortcut"),
 ];
+/// How the comment of a global header starts that has the inode number and the absolute path of something given.
+const GIVEN_COMMENT: &str = "offshoot: given ";
 /// The pax attributes that are applied, and then those that mean nothing in a run's folder.
 const KNOWN_ATTRIBUTES: [&str; 17] = [
     "path",
@@ -53,6 +55,7 @@ const KNOWN_ATTRIBUTES: [&str; 17] = [
     "SCHILY.ino",
     "SCHILY.nlink",
 ];
+const SECOND_NS: FileTime = 1_000_000_000;
 const GLOBAL_HEADER_BYTES_MAX: u64 = 1 << 20;
 /// That of a folder in a tree which holds nothing but the way to other outputs.
 pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
@@ -74,6 +77,8 @@ pub struct Packing {
     pub(crate) shortcuts: BTreeMap<PathBuf, PathBuf>,
     /// The name and the real path of each thing that was given.
     pub(crate) given: Vec<(PathBuf, PathBuf)>,
+    /// The absolute paths of those, both real and as they were spelt.
+    pub(crate) absolute: BTreeSet<PathBuf>,
     /// They come in place of `files`.
     pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
@@ -151,12 +156,13 @@ impl Packing {
         for (name, source) in std::mem::take(&mut self.ways) {
             self.files.entry(name).or_insert(source);
         }
+        self.absolute.iter().try_for_each(|path| append_given(archive, path).map_err(about(path)))?;
         let (mut first_names, comments) = (HashMap::new(), self.comments());
         for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
             let file = source.symlink_metadata().map_err(about(source))?;
             let remark = self.remark_on(name, source, &file);
             let remark = REMARKS.iter().find(|(it, _)| Some(*it) == remark).map(|(_, comment)| comment);
-            append_comment(archive, comments.get(name).or(remark))?;
+            append_attributes(archive, comments.get(name).or(remark), file_identity(&file).modified_ns)?;
             let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
@@ -264,10 +270,10 @@ fn append_backed_up(
         (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
     for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
         let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
-        append_comment(archive, comments.get(name))?;
+        append_attributes(archive, comments.get(name), item.modified_ns)?;
         let mut header = tar::Header::new_gnu();
         header.set_mode(item.mode);
-        header.set_mtime(item.modified_ns.div_euclid(1_000_000_000).cast_unsigned());
+        header.set_mtime(item.modified_ns.div_euclid(SECOND_NS).cast_unsigned());
         header.set_uid(0);
         header.set_gid(0);
         header.set_size(*len);
@@ -289,8 +295,37 @@ fn append_backed_up(
     Ok(())
 }
 
-fn append_comment(archive: &mut tar::Builder<impl Write>, comment: Option<&&[u8]>) -> io::Result<()> {
-    comment.map_or(Ok(()), |&comment| archive.append_pax_extensions([("comment", comment)]))
+/// A header has only whole seconds, which don't tell `make` whether a source is newer than its product.
+fn append_attributes(
+    archive: &mut tar::Builder<impl Write>,
+    comment: Option<&&[u8]>,
+    time: FileTime,
+) -> io::Result<()> {
+    let (sign, seconds, fraction) =
+        (if time < 0 { "-" } else { "" }, (time / SECOND_NS).abs(), (time % SECOND_NS).abs());
+    let time = (fraction > 0).then(|| format!("{sign}{seconds}.{fraction:09}"));
+    let attributes = [("comment", comment.copied()), ("mtime", time.as_deref().map(str::as_bytes))];
+    archive.append_pax_extensions(attributes.into_iter().filter_map(|(key, value)| Some((key, value?))))
+}
+
+/// The library makes only an entry's own pax header, which differs in nothing but its type.
+fn append_given(archive: &mut tar::Builder<impl Write>, path: &Path) -> io::Result<()> {
+    let start = format!("{GIVEN_COMMENT}{} ", file_identity(&path.metadata()?).inode);
+    let mut own = tar::Builder::new(Vec::new());
+    own.append_pax_extensions([("comment", &[start.as_bytes(), path_bytes(path)].concat()[..])])?;
+    let (header, content) = own.get_ref().split_at(size_of::<tar::Header>());
+    let mut header = tar::Header::from_byte_slice(header).clone();
+    header.set_entry_type(tar::EntryType::XGlobalHeader);
+    header.set_cksum();
+    archive.append(&header, content.take(header.size()?))
+}
+
+/// The path that a global comment names, unless this machine has the very same thing there.
+fn foreign_path_in(comment: &[u8]) -> Option<PathBuf> {
+    let mut words = comment.strip_prefix(GIVEN_COMMENT.as_bytes())?.splitn(2, |&byte| byte == b' ');
+    let (inode, path) = (words.next()?, offshoot_os::path_from_bytes(words.next()?));
+    let is_same = || path.metadata().is_ok_and(|here| file_identity(&here).inode.to_string().as_bytes() == inode);
+    (path.is_absolute() && !path_bytes(&path).contains(&0) && !is_same()).then_some(path)
 }
 
 /// Empty if it has none.
@@ -422,7 +457,8 @@ pub(crate) fn unpack(
             let mut entry = entry?;
             let name = entry.path()?.into_owned();
             if entry.header().entry_type().is_pax_global_extensions() {
-                check_only_comments(entry)?;
+                let foreign = global_comments(entry)?.into_iter().filter_map(|comment| foreign_path_in(&comment));
+                remarks.extend(foreign.map(|path| (Remark::Foreign, path)));
                 continue;
             }
             check_entry(&mut entry, &name).map_err(about(&name))?;
@@ -467,16 +503,17 @@ fn check_entry(entry: &mut tar::Entry<impl Read>, name: &Path) -> io::Result<()>
 }
 
 /// Any other attribute of a global header would go for every entry after it.
-fn check_only_comments(entry: tar::Entry<impl Read>) -> io::Result<()> {
+fn global_comments(entry: tar::Entry<impl Read>) -> io::Result<Vec<Vec<u8>>> {
     let mut content = Vec::new();
     entry.take(GLOBAL_HEADER_BYTES_MAX).read_to_end(&mut content)?;
-    let mut rest = &content[..];
+    let (mut rest, mut comments) = (&content[..], Vec::new());
     while !rest.is_empty() {
-        if take_attribute(&mut rest).is_none_or(|(key, _)| key != b"comment") {
-            return Err(io::Error::other("a global pax header may hold only a comment"));
+        match take_attribute(&mut rest) {
+            Some((b"comment", comment)) => comments.push(comment.into()),
+            _ => return Err(io::Error::other("a global pax header may hold only a comment")),
         }
     }
-    Ok(())
+    Ok(comments)
 }
 
 pub(crate) fn plain(name: &Path) -> PathBuf {
@@ -494,7 +531,7 @@ fn unpack_entry(mut entry: tar::Entry<impl Read>, folder: &Path) -> io::Result<O
         return entry.unpack_in(folder).map(|_| None);
     }
     make_within(folder, path.parent().unwrap_or(folder)).map_err(about(&name))?;
-    let time = pax_time_of(&mut entry).map_err(about(&name))?.or(time_of(entry.header()));
+    let time = time_of(&mut entry).map_err(about(&name))?;
     let unpacked = entry.unpack(&path)?;
     // The library avoids the time 0. Some file systems have no times to set.
     _ = time.map(|time| offshoot_os::set_modified(&path, time));
@@ -509,18 +546,15 @@ fn make_within(top: &Path, folder: &Path) -> io::Result<()> {
     if existing == folder { Ok(()) } else { fs::create_dir_all(folder) }
 }
 
-/// It is in seconds, and may have a sign and a fraction.
-fn pax_time_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<FileTime>> {
+/// A pax time is in seconds, and may have a sign and a fraction.
+pub(crate) fn time_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<FileTime>> {
+    let in_header = entry.header().mtime().ok().and_then(|seconds| seconds.cast_signed().checked_mul(SECOND_NS));
     let attributes = entry.pax_extensions()?.into_iter().flatten().flatten();
-    let Some(time) = attributes.filter(|it| it.key_bytes() == b"mtime").last() else { return Ok(None) };
+    let Some(time) = attributes.filter(|it| it.key_bytes() == b"mtime").last() else { return Ok(in_header) };
     let text = String::from_utf8_lossy(time.value_bytes());
     let (seconds, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let nanoseconds = format!("{seconds}{fraction:0<9.9}").parse();
     nanoseconds.map(Some).map_err(|_| io::Error::other(format!("its time, `{text:.40}`, is out of range")))
-}
-
-pub(crate) fn time_of(header: &tar::Header) -> Option<FileTime> {
-    header.mtime().ok()?.cast_signed().checked_mul(1_000_000_000)
 }
 
 /// Fails unless the archive is whole. Says whether anything but zeros follows it.
