@@ -5,7 +5,7 @@ use crate::Result;
 use crate::model::{Run, RunStatus};
 use crate::queue::database::{Db, from_json, values};
 use offshoot_core::Status;
-use offshoot_pipelines::{BEGUN, Head, Heads, Kind, Move};
+use offshoot_pipelines::{BEGUN, Head, Heads, Kind, Move, Trigger};
 use serde_json::json;
 
 pub fn get(db: &dyn Db, key: &str, name: &str) -> Result<Option<Head>> {
@@ -45,8 +45,17 @@ pub fn make(db: &dyn Db, pipeline: &str, key: &str, change: &Move) -> Result<boo
     of_pulls.try_for_each(|head| boards::review_pulls(db, pipeline, &head.commit)).map(|()| true)
 }
 
+/// Call it before a rerun is accepted. Its ending does so again, since a push that went before it may have succeeded.
+pub fn note_rerun(db: &dyn Db, trigger: &Trigger) -> Result {
+    let head = get(db, &trigger.pipeline_key(), &trigger.ref_name)?;
+    let Some(mut head) = head.filter(|_| matches!(trigger.kind, Kind::Push | Kind::Schedule)) else { return Ok(()) };
+    head.note_rerun(&trigger.commit);
+    put(db, &trigger.pipeline_key(), &trigger.ref_name, &head)
+}
+
 /// It belongs in the transaction that ends the run.
 pub fn note_ending(db: &dyn Db, run: &Run) -> Result {
+    run.trigger.iter().filter(|_| run.rerun_of.is_some()).try_for_each(|trigger| note_rerun(db, trigger))?;
     let has_succeeded = run.status == RunStatus::Ended(Status::Succeeded);
     let Some(trigger) = run.trigger.as_ref().filter(|it| has_succeeded && it.kind == Kind::Push) else { return Ok(()) };
     let Some(mut head) = get(db, &trigger.pipeline_key(), &trigger.ref_name)? else { return Ok(()) };
