@@ -22,7 +22,7 @@ to that for the blocks and calls that it names a result of. The rule changes no 
 - **Having `after:` wait for expressions and built-ins** was weighed, and not built. It changes the graphs of stored runs, and a new reader would make
   `parse_json() | take(2)` fail on its third line.
 - **Needless refusals that were removed:** a built-in or a search that is read only through `take`, `first` or `zip`; `(a || fail(..)) && b`; an `each`
-  over a literal list or range; a command's kept files; rounding; and what the compiler itself writes for `??`, merged records, `steps` and
+  over a literal list, range or matrix; a command's kept files; rounding; and what the compiler itself writes for `??`, merged records, `steps` and
   an `Int` that serves as a `Float`.
 
 | `checks/gates`, 400 seeds | Opens | Waits | Refused by the rule | Other |
@@ -39,4 +39,10 @@ build their programs from parts needed `beside:`.
 - `beside:` excuses all that is in the `let`, also what is moved there later.
 - Sources, sinks, arithmetic and packing (`file`, `tar`, `to_json`, `under`) aren't checks.
 - A step that isn't `once` isn't held to a check that its gate is made from, as in `after: [server | lines() | first()]`, nor to any if it has no `after:`.
-- Calls are followed one by one, so a program of some 200,000 steps after that, with `once` or `after:`, is refused as too large.
+- A command with `check: false` isn't a check, though its `timeout` or its `keep` can fail the run.
+- [A caught failure can end a wait early](bugs/caught-failure-opens-gate.md), and [large programs are refused](bugs/gate-rule-refuses-large-programs.md).
+
+## What a tester found
+
+A model ran some 160 programs of its own against the rule. The rule was wrong where it assumed more of a run than holds:
+[with `stdin()`](bugs/stdin-opens-gate.md), [inside a `try`](bugs/try-opens-gate.md) and [deep in a recursion](bugs/recursion-opens-gate.md).

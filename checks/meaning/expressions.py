@@ -437,8 +437,8 @@ def gated(name: str, dice: Dice, at: Setting) -> list[str]:
     inside = replace(in_item(item, item, dice, at) if form == 2 else at, risk=0.25)
     body = braces([*statements(dice.number(1, 2), dice, inside.deeper())[0], "range(1) | count()"])
     whole = [body, f"if k > 0 {body}", f"range(2) | each({item} => {body}, width: 2{keep_going(dice, at)})"][form]
-    # It isn't refused for the checks that `after` doesn't wait for.
-    order = f"after: [{name}], beside: [{name}]"
+    # It isn't refused for the checks that `after` doesn't wait for, in it or in what it reads.
+    order = f"after: [{name}], beside: [{', '.join([*at.steps, name])}]"
     waiting = f"sh('''{COUNT}''', env: {{ ID: {at.path('.ran')}, N: 1, X: 0 }}, {order})"
     return [f"let {name} = {whole}", waiting]
 
@@ -475,6 +475,9 @@ def statement(dice: Dice, at: Setting) -> tuple[list[str], Setting]:
         saving = dice.child()
         if type in (INT, BOOL, STREAM) and (kind == "lazy" or saving.rarely(0.5)):
             lines.append(save(part, type, saving, at))
+    calls_made = [f"{known.text}(" for known in at.treatments if known.type != PURE]
+    if any(step in text for step in ["sh(", "range(", "each(", "try ", "parse_json", *calls_made]):
+        at = replace(at, steps=(*at.steps, name))
     return lines, at.knowing(dice.place, *parts)
 
 

@@ -60,6 +60,8 @@ class Setting:
     depth: int = 0
     values: tuple[Known, ...] = ()
     treatments: tuple[Known, ...] = ()
+    # The `let`s in sight that hold steps.
+    steps: tuple[str, ...] = ()
     # Every command and sink has a path of its own, which starts with this.
     prefix: str = "{at}"
     in_each: bool = False

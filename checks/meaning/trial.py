@@ -54,7 +54,7 @@ class Trial:
         for mode in MODES:
             actual = self.binary.run(program, mode, seed)
             if "`after` passes over a check" in actual.message and "wholes" in self.features:
-                # The generator can't name in `beside` all that a whole reads from outside.
+                # One seed in a thousand: a whole reads a parameter, and the caller's checks have no name there.
                 return replace(self, features=self.features - {"wholes"}).run(seed)
             if difference := compare(expected, actual):
                 return expected, Finding(seed, mode, program, difference)

@@ -12,11 +12,15 @@ treatment own(after: Int, beside: Int) { exec(["ship", "{after + beside}"], once
 treatment turn(a: Stream<Byte>, b: Stream<Byte>, c: Stream<Byte>, left: Int) -> Stream<Byte> {
     if left == 0 { a } else { turn(b, c, a, left - 1) }
 }
+treatment shift(a: Bool, b: Bool, c: Bool, d: Bool, left: Int) {
+    if left == 0 { if a { exec(["test"]) }; if !b { ship() } } else { shift(c, b, d, d, left - 1) }
+}
 "#;
 
 fn errors(body: &str) -> String {
     let mut registry = Registry::default();
     offshoot_builtins::register(&mut registry);
+    offshoot_storage::register(&mut registry, offshoot_storage::Store::detached());
     let text = format!("{HEAD}treatment main(n: Int, name: Option<String>) {{\n{body}\n}}");
     let compiled = offshoot_lang::compile("main.flow", &|_| Ok(text.clone().into()), &registry);
     compiled.err().map(|errors| errors.to_string()).unwrap_or_default()
@@ -40,6 +44,14 @@ fn a_check_that_could_fail_after_the_start_is_refused() {
         r#"let made = exec(["build"], emit: ["*"], emit_when: "named"); made.files | each(f => ship())"#,
         r#"let score = unchecked() | text() | to_float(); ship()"#,
         r#"let rows = unchecked() | parse_json<Int>(); rows | count(); ship(after: [rows | first()])"#,
+        // A command may have a question to ask before `stdin()` gives anything.
+        r#"let t = exec(["test"]); concat(bytes("{t.status}"), stdin()) | fed()"#,
+        r#"let given = stdin(); (if given | sha256() == "0" { given } else { fail("it differs") }) | fed()"#,
+        // In a `try`, a failed command gives its files, and a built-in reads on.
+        r#"let t = try { exec(["build"], keep: ["*"]).files | each(f => ship()) }; if t.ok {}"#,
+        r#"let t = try { ship(after: [unchecked() | parse_json<Int>() | first()]) }; if t.ok {}"#,
+        r#"let t = exec(["test"]); ship(after: [matrix(a: [1], b: words(name ?? "")) | each(i => t.status) | count()])"#,
+        r#"shift(false, false, false, true, 2)"#,
         // `beside` excuses no other call, and nothing that follows what it names.
         r#"let lint = exec(["lint"]); let first = ship(beside: [lint]); ship(after: [first])"#,
         r#"let up = exec(["up"], once: true); exec(["test"], after: [up]); ship(beside: [up])"#,
@@ -69,6 +81,10 @@ fn a_check_before_it_behind_it_or_beside_it_is_accepted() {
         r#"let done = exec(["ship"], once: true); exec(["lint"], beside: [done])"#,
         r#"let text = unchecked() | text(); let score = to_int(text); ship(beside: [score])"#,
         r#"own(after: 1, beside: 2)"#,
+        r#"let t = exec(["test"]); ship(after: [matrix(a: [1, n], b: ["x"]) | each(i => t.status) | count()])"#,
+        r#"let t = exec(["test"]); stdin() | fed(after: [t])"#,
+        r#"let rows = unchecked() | parse_json<Int>(); rows | each(it => ship(after: [rows | count()]))"#,
+        r#"let t = try { exec(["ship"], files: exec(["build"], keep: ["*"]).files, once: true) }; if t.ok {}"#,
         // The compiler writes what looks like a test in these.
         r#"let known = name ?? (unchecked() | text()); ship()"#,
         r#"let half = (unchecked() | count()) * 0.5; ship()"#,
@@ -108,6 +124,12 @@ fn an_after_passes_over_no_check_of_the_block_that_it_takes_a_result_of() {
     }
     let listed = r#"let test = exec(["test"]); let checks = { ci; test }; GO(after: [checks])"#;
     assert!(of(listed).contains("does nothing"), "{}", of(listed));
+}
+
+#[test]
+fn a_long_chain_of_afters_is_not_too_large() {
+    let steps = String::from_iter((1..4000).map(|n| format!("let a{n} = exec([\"x\"], after: [a{}])\n", n - 1)));
+    assert_eq!(errors(&format!("let a0 = exec([\"x\"])\n{steps}")), "");
 }
 
 #[test]

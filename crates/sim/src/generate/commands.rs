@@ -114,7 +114,7 @@ impl Generator {
             (self.caching.0.percent(self.caching.1) && !script.once).then(|| "cache: true".into()),
             script.unchecked.then(|| "check: false".into()),
             (script.failures > 0 && !script.unchecked).then(|| format!("retries: {}", script.failures)),
-            (self.real_commands && self.has(Feature::Once)).then(|| format!("beside: [{}]", scope.steps.join(", "))),
+            self.beside(scope),
             after.map(|block| format!("after: [{}]", self.gate(&block))),
         ];
         options.into_iter().flatten().collect()

@@ -62,7 +62,7 @@ impl Generator {
             scope,
             Kind::Bytes,
             BLOCK_BYTES,
-            &format!("{name}(range(130) | map(x => x + {number}) | collect())"),
+            &format!("{name}(range(130) | map(x => x + {number}) | collect(){})", self.and_beside(scope)),
         );
     }
 }

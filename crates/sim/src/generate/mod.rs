@@ -4,6 +4,7 @@
 //! A program is `main(dir: String, out: String)`. It reads the files of [`Generated::inputs`] from `dir`, and writes
 //! only directly under `out`.
 
+mod beside;
 mod checkpoints;
 mod commands;
 mod duplicates;
@@ -157,7 +158,7 @@ impl Generated {
 
 pub fn generate(seed: u64, recipe: &Recipe) -> Generated {
     let mut generated = draw(seed, recipe);
-    // A real run passes every lint. Whether one allows `check: false` depends on all the readers, and a built-in that comes
+    // A real run passes every lint. Whether one allows `check: false` depends on all the readers, and a `to_int` that comes
     // after a `once` can't say `beside`.
     while recipe.real_commands
         && let Err(errors) = crate::scenario::compile_new(&generated.text)

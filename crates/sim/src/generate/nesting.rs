@@ -64,7 +64,8 @@ impl Generator {
         self.generated.text += &format!("treatment {name}({parameters}) -> {gives} {}\n\n", inner.block(&result));
         for (a, b) in [(&a, &b), (&b, &a)].into_iter().take(calls as usize) {
             let (n, at, place) = (self.int(scope, 9), self.name("k"), self.place(scope));
-            let call = format!("{} | {name}({}, {n}, dir, \"{}{at}-\"){place}", a.name, b.name, scope.at);
+            let beside = self.and_beside(scope);
+            let call = format!("{} | {name}({}, {n}, dir, \"{}{at}-\"{beside}){place}", a.name, b.name, scope.at);
             match &second {
                 None => self.bind(scope, Kind::Bytes, size, &call),
                 Some(second) => self.bind_bundle(scope, &call, [(Kind::Bytes, size), (Kind::Bytes, second.size)]),
@@ -88,12 +89,14 @@ impl Generator {
             changed = format!("concat({changed} | sha256() | bytes(), a)");
         }
         let changed = self.write_let(&mut inner, &changed);
-        let again = format!("{changed} | {name}(n - 1, dir, \"{{at}}r\"){}", self.place(&inner));
+        let beside = self.and_beside(&inner);
+        let again = format!("{changed} | {name}(n - 1, dir, \"{{at}}r\"{beside}){}", self.place(&inner));
         let body = inner.block(&format!("if n == 0 {{ {changed} }} else {{ {again} }}"));
         let parameters = "a: Stream<Byte>, n: Int, dir: String, at: String";
         self.generated.text += &format!("treatment {name}({parameters}) -> Stream<Byte> {body}\n\n");
         let depth = if self.dice.percent(50) { (levels - 1).to_string() } else { self.int(scope, levels) };
-        let call = format!("{} | {name}({depth}, dir, \"{}{}-\")", data.name, scope.at, self.name("k"));
+        let beside = self.and_beside(scope);
+        let call = format!("{} | {name}({depth}, dir, \"{}{}-\"{beside})", data.name, scope.at, self.name("k"));
         self.bind_placed(scope, Kind::Bytes, data.size + levels * BLOCK_BYTES, &call);
     }
 

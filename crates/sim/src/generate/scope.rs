@@ -111,10 +111,12 @@ impl Scope {
 impl Generator {
     /// Writes a `let`, and gives its name.
     pub(super) fn write_let(&mut self, scope: &mut Scope, expression: &str) -> String {
-        let name = self.name("v");
+        let (name, expression) = (self.name("v"), self.with_checks_beside(scope, expression));
         scope.lines.push(format!("let {name} = {expression}"));
         self.generated.lets.push(name.clone());
-        scope.steps.extend(["exec(", "sh(", " | "].iter().any(|it| expression.contains(it)).then(|| name.clone()));
+        scope
+            .steps
+            .extend(["exec(", "sh(", " | ", "beside: "].iter().any(|it| expression.contains(it)).then(|| name.clone()));
         self.steps_left = self.steps_left.saturating_sub(scope.copies);
         name
     }

@@ -31,12 +31,13 @@ impl Generator {
             changed = format!("concat({changed} | sha256() | bytes(), a)");
         }
         let changed = self.write_let(&mut inner, &changed);
-        let again = format!("{changed} | {name}(n - 1, p, dir, \"{{at}}r\")");
+        let again = format!("{changed} | {name}(n - 1, p, dir, \"{{at}}r\"{})", self.and_beside(&inner));
         let body = inner.block(&format!("if n == 0 {{ {changed} }} else {{ {again} }}"));
         let parameters = "a: Stream<Byte>, n: Int, p: Pool, dir: String, at: String";
         self.generated.text += &format!("treatment {name}({parameters}) -> Stream<Byte> {body}\n\n");
         let (depth, at, pool) = (self.int(scope, levels), self.name("k"), scope.pool.clone().expect("it has one"));
-        let call = format!("{} | {name}({depth}, {pool}, dir, \"{}{at}-\")", data.name, scope.at);
+        let call =
+            format!("{} | {name}({depth}, {pool}, dir, \"{}{at}-\"{})", data.name, scope.at, self.and_beside(scope));
         self.bind(scope, Kind::Bytes, data.size + levels * BLOCK_BYTES, &call);
     }
 }

@@ -48,7 +48,25 @@ fn a_command_or_treatment_on_the_right_starts_only_if_it_is_needed() {
             let needed = [!red && ran("yes"), red || ran("yes"), at([], 0) ?? ran("yes")]
             "{skipped} {needed} {is_even(6)}" | bytes() | stdout()
         }"#;
-    let folder = Folder::new();
-    assert_eq!(folder.run(program, "").text(), "[false, true, false, false] [true, true, true] true");
-    assert_eq!((folder.tally("no"), folder.tally("yes")), (0, 3));
+    // Checked, each needs a name for the others' `beside`.
+    let checked = r#"
+        treatment ran(name: String) -> Bool { exec(["tally", name], once: true) on engine().status == 0 }
+        treatment is_even(n: Int) -> Bool { n == 0 || !is_even(n - 1) }
+        treatment main() {
+            let red = sh('''exit 1''', check: false).status == 0
+            let found = if red { none } else { some(false) }
+            let a = red && ran("no")
+            let b = !red || ran("no", beside: [a])
+            let c = found ?? ran("no", beside: [a, b])
+            let d = true && red && ran("no", beside: [a, b, c])
+            let e = !red && ran("yes", beside: [a, b, c, d])
+            let f = red || ran("yes", beside: [a, b, c, d, e])
+            let g = at([], 0) ?? ran("yes", beside: [a, b, c, d, e, f])
+            "{[a, b, c, d]} {[e, f, g]} {is_even(6)}" | bytes() | stdout()
+        }"#;
+    for program in [program, checked] {
+        let folder = Folder::new();
+        assert_eq!(folder.run(program, "").text(), "[false, true, false, false] [true, true, true] true");
+        assert_eq!((folder.tally("no"), folder.tally("yes")), (0, 3));
+    }
 }

@@ -269,8 +269,11 @@ fn a_once_command_asks_its_question_before_the_answer_comes() {
         "bytes(stdin() | lines() | first())",
         "stdin() | lines() | unlines() on engine()",
     ];
-    // The second is a check that could still fail, which needs a name.
-    let unnamed = answers.into_iter().filter(|it| !it.contains("head")).map(|it| (it.to_owned(), ""));
+    // Without a name for `beside`, an answer must hold no check.
+    let unchecked = |it: &str| {
+        it.replace("-1'''", "-1''', check: false").replace("first()", r#"take(1) | fold("", (all, it) => all + it)"#)
+    };
+    let unnamed = answers.map(|it| (unchecked(it), "")).into_iter();
     let named = answers.map(|it| (format!("let answer = {it}\nanswer"), ", beside: [answer]"));
     for (answer, beside) in unnamed.chain(named) {
         let folder = Folder::new();

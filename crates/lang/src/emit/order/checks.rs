@@ -8,6 +8,8 @@ pub struct Checks<'a> {
     pub registry: &'a Registry,
     /// Whether the program gives text to `to_float`. The compiler itself calls that, wherever an `Int` serves as a `Float`.
     pub parses_floats: bool,
+    /// Whether it has `stdin()`. A command that is fed from near that starts at once, as it may have a question to ask.
+    pub reads_stdin: bool,
 }
 
 impl Checks<'_> {

@@ -95,7 +95,8 @@ pub fn stray_checks(
     besides: &[Beside],
 ) -> Option<Vec<Stray>> {
     let steps = tracing::steps_of(wiring, checks, gates, main)?;
-    let has_siblings = |step: &Step| step.gate.as_ref().is_some_and(|(_, siblings)| !siblings.is_empty());
+    let all_checks = Set::of((0..steps.len()).filter(|&at| steps[at].is_check));
+    let has_siblings = |step: &Step| step.gate.as_ref().is_some_and(|it| !it.1.and(&all_checks).is_empty());
     let judged = Vec::from_iter(steps.iter().enumerate().filter(|(_, step)| step.is_once || has_siblings(step)));
     ((judged.len() + besides.len()) * steps.len() <= WORK_MAX).then_some(())?;
     let members = |side: &Steps| Set::of((0..steps.len()).filter(|&at| side.has(&steps[at])));

@@ -2,7 +2,7 @@
 
 use crate::emit::Symbol;
 use crate::emit::wiring::{Definition, Wiring, stops_reading};
-use offshoot_graph::{Expr, Node, Op, Value};
+use offshoot_graph::{Expr, Function, Node, Op, Value};
 use std::collections::{HashMap, HashSet};
 
 /// What a built-in has had of its first input before it gives anything. One that isn't listed may give a header at once.
@@ -26,14 +26,24 @@ pub fn had_before_giving(node: &Node) -> Had {
 
 /// Whether the stream surely has an item.
 pub fn has_items(wiring: &Wiring, stream: Symbol) -> bool {
-    let Some(Definition::Output(Node { op: Op::Builtin { name, .. }, args, .. }, _)) = wiring.definitions.get(&stream)
+    let Some(Definition::Output(Node { op: Op::Builtin { name, .. }, args, inputs, .. }, _)) =
+        wiring.definitions.get(&stream)
     else {
         return false;
     };
     match (&**name, &args[..]) {
         ("range", [Expr::Const(Value::Int(count))]) => *count > 0,
-        ("items", [Expr::List(items)]) => !items.is_empty(),
-        ("items", [Expr::Const(Value::List(items))]) => !items.is_empty(),
+        ("items", [list]) => is_filled(list),
+        ("map", _) => has_items(wiring, inputs[0]),
+        _ => false,
+    }
+}
+
+fn is_filled(list: &Expr) -> bool {
+    match list {
+        Expr::List(items) => !items.is_empty(),
+        Expr::Const(Value::List(items)) => !items.is_empty(),
+        Expr::Call(Function::Product, lists) => lists.iter().all(is_filled),
         _ => false,
     }
 }

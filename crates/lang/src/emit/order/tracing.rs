@@ -56,6 +56,7 @@ struct Tracer<'a> {
     identities: HashMap<String, Identity>,
     /// Those of commands. The compiler takes each step's out of such a list.
     statuses: Vec<Identity>,
+    recursive: HashMap<GraphId, bool>,
     last_identity: u32,
     work: usize,
 }
@@ -68,6 +69,7 @@ pub fn steps_of(wiring: &Wiring, checks: Checks, gates: &Gates, main: GraphId) -
         checks,
         gates,
         statuses: Vec::new(),
+        recursive: HashMap::new(),
         readers,
         steps,
         around,
@@ -151,6 +153,17 @@ impl Tracer<'_> {
         Facts { begun: end.ended.clone(), ended: end.ended, ..start }
     }
 
+    /// There a failed command gives the files that it keeps, and a built-in reads on after its readers have stopped.
+    fn is_in_try(&self) -> bool {
+        self.around.iter().any(|&it| self.wiring.builder.owner(it) == Owner::Try)
+    }
+
+    fn is_recursive(&mut self, id: GraphId) -> bool {
+        let builder = self.wiring.builder;
+        let calls_itself = || builder.reaches(id, |op| walk::bodies(op).contains(&id));
+        builder.owner(id) == Owner::Treatment && *self.recursive.entry(id).or_insert_with(calls_itself)
+    }
+
     /// How often a treatment is followed within itself: deep enough for each stream to have come to each result.
     fn levels(&self, id: GraphId) -> usize {
         let sketch = self.wiring.sketch(id);
@@ -168,9 +181,14 @@ impl Tracer<'_> {
         self.work += (1 + sketch.draft.nodes.len()) * (100 + self.steps.len() / 32);
         (self.work <= WORK_MAX && self.around.len() < DEPTH_MAX).then_some(())?;
         self.around.push(id);
+        // The levels that are followed stand for deeper ones, which may be given other values.
+        let is_recursive = self.is_recursive(id);
         for &port in sketch.ports.args.iter().chain(&sketch.ports.inputs) {
             let fresh = self.fresh();
-            bindings.entry(port).or_insert((Facts::default(), fresh));
+            let (_, identity) = bindings.entry(port).or_insert((Facts::default(), fresh));
+            if is_recursive {
+                *identity = fresh;
+            }
         }
         for (symbol, value) in &sketch.draft.values {
             start = if self.is_test(value, &bindings) { self.test(Some(*symbol), start, &[]) } else { start };
@@ -266,14 +284,15 @@ impl Tracer<'_> {
         }
         if !is_live {
             // A `once` command starts when any of these has begun. Another needn't wait for that.
-            let begun = piped.iter().map(|it| it.begun.clone()).reduce(|a, b| a.and(&b)).filter(|_| is_once);
+            let begun = piped.iter().map(|it| it.begun.clone()).reduce(|a, b| a.and(&b));
+            let begun = begun.filter(|_| is_once && !self.checks.reads_stdin);
             given.begun = given.begun.or(&begun.unwrap_or_default());
             given = piped.iter().fold(given, |all, it| all.or(&it.by_end()));
         }
         let (symbol, is_check) = (node.outputs.first().copied(), !is_live && !command.is_unchecked());
         let end = self.note(Step { symbol, is_check, is_once, ..Step::default() }, given);
         let mut outputs = vec![end.clone(); node.outputs.len() + 1];
-        if piped.is_empty() && !command.has(CommandOption::Emit) {
+        if piped.is_empty() && !command.has(CommandOption::Emit) && !self.is_in_try() {
             outputs[CommandOutput::Files as usize].begun = end.ended;
         }
         outputs
@@ -296,7 +315,7 @@ impl Tracer<'_> {
             Some(Hidden::Fail) => Facts { is_never: true, ..self.check(symbol, given) },
             Some(Hidden::Verdict) => self.check(symbol, given),
             _ if !self.checks.rejects_input(&node.op) => given,
-            _ if self.readers.is_cut_off(node) => {
+            _ if self.readers.is_cut_off(node) && !self.is_in_try() => {
                 self.check(symbol, Facts { carried: given.carried.or(&own), ..given })
             }
             _ => self.check(symbol, given),
