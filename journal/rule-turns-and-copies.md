@@ -35,3 +35,11 @@ notice one, and it has a rising number already: the time of its own last heartbe
 The replicas' one was told of each restore by its world, and now has only the real query. The one without replicas now has deployments
 that no `once` guards, engines that outlive a displaced root, and a user who gives `--again group:NAME` only truthfully. Its wait for a
 root by hand is a model, and it has no bucket, so catching up and the bucket's seal are tested only on real servers.
+
+| Taken out | Seeds that fail |
+|---|---|
+| The question for a group's run after a restore | 3 of 600, which CI now has |
+| The wait of groups after a restore | 0 of 600 |
+| The heartbeat's query | 0 of 1,000 |
+
+So only their cases hold the last two.

@@ -147,7 +147,8 @@ fn play(world: &Rc<World>) {
 fn no_restore_or_move_repeats_a_deployment_or_takes_a_group_back() {
     let (sqlites, mut failed, mut stories) =
         ([(); 2].map(|()| Rc::new(Sqlite::in_memory())), Vec::new(), String::new());
-    for seed in super::seeds("0..100") {
+    // Those three resume a run that a restore has hidden a later one from.
+    for seed in super::seeds("0..100").chain([260, 424, 518]) {
         // Its syncs cost nothing.
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let tasks = Rc::new(Tasks::default());
