@@ -185,9 +185,6 @@ def function(node: Node, scope: Scope) -> Lambda | Failure:
 def call(node: Node, scope: Scope) -> Value:
     if node.text == "each":
         return graph(node, scope) if "after" in node.labels else each(node, scope)
-    if "beside" in node.labels:
-        # It comes last, and means nothing to a run.
-        node = replace(node, labels=node.labels[:-1], children=node.children[:-1])
     arguments = labelled(node, scope)
     written = dict(zip(node.labels, node.children, strict=True))
     gates = written["after"].children if "after" in written else ()

@@ -152,6 +152,8 @@ class Parser:
 
     def labelled(self, kind: str, text: str, closer: str) -> Node:
         parts = list(self.until(closer, self.labelled_part))
+        # `beside` means nothing to a run.
+        parts = [(label, node) for label, node in parts if label != "beside"]
         return Node(kind, text, tuple(node for _, node in parts), tuple(label for label, _ in parts))
 
     def labelled_part(self) -> tuple[str, Node]:
