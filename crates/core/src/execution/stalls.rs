@@ -15,6 +15,9 @@ impl Execution {
                 self.streams.reprieve(stream);
             }
             let slow = self.streams.slow_reader(stream);
+            if let Some(slow) = slow.filter(|_| self.streams.held_by(stream) == Some(crate::Wait::Reader)) {
+                self.start_lost_item_for(slow);
+            }
             let diagnosis = slow.map(|slow| self.diagnose(stream, slow)).unwrap_or_default();
             let diagnosis =
                 self.review_withheld(stream).map_or(diagnosis, |starving| Diagnosis { stuck: false, starving });

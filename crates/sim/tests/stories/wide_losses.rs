@@ -238,3 +238,55 @@ fn main_starts_anew_although_an_engine_that_it_has_let_go_held_chunks() {
         assert_eq!(run.starts("other1"), 2);
     });
 }
+
+/// The search has found item 0, whose output is unread, and the later items that have the places never end.
+#[test]
+fn a_lost_item_of_a_search_takes_the_place_of_one_that_never_ends() {
+    let program = format!(
+        r#"
+        let found = range(4) | each(n => {BUILD}.stdout on engine() | file("{{n}}"), width: 2, stop_early: true)
+        let gate = exec(["gate"])
+        range(1) | each(n => exec(["pack"], files: found | take(1), after: [gate]) on engine()) | write("pack")
+        "#
+    );
+    let wide_windows = |mut it: Conditions<'_>| {
+        lend(&mut it);
+        (it.settings.limits.window_bytes_min, it.settings.limits.window_bytes_max) = (1024, 1024);
+    };
+    story(&program).with(wide_windows).tell(|run| {
+        ["gate", "build1", "build2", "build3"].into_iter().for_each(|command| run.keep_running(command));
+        run.until(|run| run.running("build0") == 1);
+        let holder = run.place_of("build0").expect("it is running");
+        run.until(|run| run.running("build2") == 1);
+        run.kill(holder);
+        run.let_exit("gate");
+        run.wait_ms(60_000);
+
+        assert_eq!((run.starts("build0"), run.successes("pack")), (2, 1));
+    });
+}
+
+#[test]
+fn a_lost_item_starts_beside_a_once_item_whose_output_has_no_more_room() {
+    let program = r#"
+        let built = range(2) | each(n => {
+            let told = if n == 1 { exec(["tell", "once=1"], once: true).status } else { 0 }
+            exec(["build{n}", "prelude={64 + n * 9000}", "differs_from=0", "works_ms=50"], after: [told]) on engine()
+        }, width: 1)
+        built.stdout | exec(["pack"]) on engine() | write("pack")
+    "#;
+    let little_room = |mut it: Conditions<'_>| {
+        lend(&mut it);
+        (it.settings.limits.buffer_bytes, it.weather.spool_bytes) = (2 << 10, Some(2 << 10));
+    };
+    story(program).with(little_room).tell(|run| {
+        run.until(|run| run.running("build0") == 1 && run.running("pack") == 1);
+        let [holder, reader] = ["build0", "pack"].map(|it| run.place_of(it).expect("it is running"));
+        run.until(|run| run.running("build1") == 1);
+        run.kill(reader);
+        run.engines().contains(&holder).then(|| run.kill(holder));
+        run.until(|run| run.successes("pack") > 0 || !run.outcomes().is_empty());
+
+        assert_eq!((run.successes("pack"), run.starts("tell")), (1, 1), "{:?}", run.outcomes());
+    });
+}

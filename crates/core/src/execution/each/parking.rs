@@ -6,8 +6,8 @@
 //! whole spool, and gives way if that is not enough.
 //!
 //! A finished item that has to run again, because its output is lost, is parked in the same way while there is no place.
-//! Later items didn't expect to wait for it, and may do so in other ways, as those of a search do. So the last of them also
-//! gives way if they all stand still.
+//! Later items didn't expect to wait for it, and may do so in other ways. So the last of them also gives way if they all stand
+//! still, and in a search, where they may never end. An item with a `once` command can't, so there the lost one starts beside it.
 
 use crate::Time;
 use crate::execution::hand_offs::pool_owner;
@@ -23,6 +23,8 @@ pub(super) struct Parking {
     parked: BTreeSet<u64>,
     /// Those of them that need a place, with the nodes that wait for it.
     waiting: BTreeMap<u64, Vec<NodeId>>,
+    /// Those of them that had finished, and so have no `once` command left to start.
+    lost: BTreeSet<u64>,
     /// Once a lost item has been parked, when it next looks whether those that have the places get on.
     review_at: Option<Time>,
 }
@@ -32,6 +34,7 @@ impl Parking {
     pub fn remove(&mut self, number: u64) {
         self.parked.remove(&number);
         self.waiting.remove(&number);
+        self.lost.remove(&number);
     }
 }
 
@@ -109,6 +112,7 @@ impl Execution {
         let may_wait = !self.is_linked(id) && !self.nodes[id].step().contents.has(Contents::LIVE);
         if may_wait && self.places_taken(id) > self.each(id).width {
             self.each(id).parking.parked.insert(number);
+            self.each(id).parking.lost.insert(number);
             self.review_places_later(id);
         }
     }
@@ -128,7 +132,8 @@ impl Execution {
         }
         let (front, is_stopping) = (each.front, each.stopping);
         let last = (front..each.end()).rfind(|&number| each.has_place(number));
-        let is_due = each.parking.waiting.contains_key(&front) && self.stands_still(id);
+        let (waits, is_lost) = (each.parking.waiting.contains_key(&front), each.parking.lost.contains(&front));
+        let is_due = waits && (is_lost && self.search(id).is_some() || self.stands_still(id));
         self.review_places_later(id);
         match last.filter(|_| !is_stopping && !self.nodes[id].step().contents.has(Contents::ONCE)) {
             _ if !is_due => {}
@@ -221,6 +226,17 @@ impl Execution {
             // A slow reader has yet to take what earlier items have in the spool.
             (is_join && each.holds_up_front(number) && !self.is_held_back(id)).then_some((id, number))
         })
+    }
+
+    /// This reader holds its stream's producer back. If it waits for a lost item that waits for that producer's place, and
+    /// `once` rules out giving way, the lost item starts.
+    pub(in crate::execution) fn start_lost_item_for(&mut self, reader: ReaderId) {
+        let Some((id, _)) = self.item_holding_up(reader) else { return };
+        let (runs_once, each) = (self.nodes[id].step().contents.has(Contents::ONCE), self.each(id));
+        let front = each.front;
+        if runs_once && each.parking.lost.contains(&front) {
+            self.unpark(id, front);
+        }
     }
 
     /// The spool can't keep an item's output for this reader, so the items start again from that one, behind the one

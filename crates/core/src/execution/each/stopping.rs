@@ -25,7 +25,7 @@ impl super::Each {
 
 impl Execution {
     /// With `stop_early`, what becomes of a failure that counts.
-    fn search(&self, id: NodeId) -> Option<OnFailure> {
+    pub(super) fn search(&self, id: NodeId) -> Option<OnFailure> {
         if let Op::Each { stop_early, .. } = self.nodes[id].step().node.op { stop_early } else { None }
     }
 
