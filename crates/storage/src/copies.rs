@@ -2,8 +2,11 @@
 
 use crate::store::Store;
 use offshoot_state::error::Result;
-use offshoot_state::journal::Entry;
-use offshoot_state::seal::{MISSING, Sealer, is_a_copy};
+use offshoot_state::folder::LOCK;
+use offshoot_state::journal::{self, Entry};
+use offshoot_state::seal::{MISSING, Seal, Sealer, is_a_copy};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 impl Store {
     /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
@@ -12,12 +15,28 @@ impl Store {
         let root = self.root()?;
         if is_a_copy(root)? || has_effects && root.incarnation > 1 && root.seal.lock().is_none() {
             // So the journal keeps the old one, and every later root finds the same.
-            *root.seal.lock() = None;
+            let mut seal = root.seal.lock();
+            *seal = Some(seal.unwrap_or(MISSING).broken());
             return Ok(true);
         }
         let noted = *root.seal.lock();
         let Some(seal) = noted else { return self.seal().map(|()| false) };
         seal.remove_replaced(&root.folder).map(|()| false)
+    }
+
+    /// Whether the journal names one. Ask before [`Self::is_a_copy`].
+    pub fn has_seal(&self) -> Result<bool> {
+        Ok(self.root()?.seal.lock().is_some())
+    }
+
+    /// For a note beside the journal, which a restore of that may leave in place. Such a note then has a mark above
+    /// [`Self::last_mark`].
+    pub fn mark(&self) -> Result<u64> {
+        Sealer::new(self.root()?).mark()
+    }
+
+    pub fn last_mark(&self) -> Result<u64> {
+        Ok(self.root()?.seal.lock().map_or(0, Seal::number))
     }
 
     /// Makes a new run's state a copy from its start, since the run may have begun before in a state that is unknown.
@@ -37,6 +56,19 @@ impl Store {
     pub fn outdate_copies(&self) -> Result<()> {
         Sealer::new(self.root()?).outdate_copies()
     }
+}
+
+/// Whether a local state's lock was born after its own last change, or after its run, as only a copy's is. Earlier releases sealed
+/// few states.
+pub fn is_copied_state(dir: &Path) -> bool {
+    /// How far the clock of a network disk may be ahead of the root's.
+    const DISK_CLOCK_LEAD: Duration = Duration::from_secs(1);
+    let is_younger = || {
+        let (lock, (header, _)) = (dir.join(LOCK).metadata().ok()?, journal::read_if_begun(dir, |_| {}).ok()??);
+        let began = UNIX_EPOCH + Duration::from_nanos(header.created_ns.try_into().ok()?);
+        Some(lock.created().ok()? > lock.modified().ok()?.min(began + DISK_CLOCK_LEAD))
+    };
+    is_younger() == Some(true)
 }
 
 #[cfg(test)]
