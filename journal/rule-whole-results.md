@@ -45,3 +45,10 @@ the guard goes by. That wasn't tried.
 `emit` has no moment at which the command waits, so a file that changes between its declaration and its link can't be told
 from one that was declared later. Counting a pause of the engine as a loss would need a threshold, and would restart every
 command that went on working meanwhile. [emit-declaration-races](bugs/emit-declaration-races.md) stays open.
+
+## What a tester found
+
+- The watches [took all of inotify](bugs/shared-files-take-all-watches.md), and now keep to a share.
+- On a disk whose `shared` files are compared by content, a `repeatable` step had them read before its result and again before its
+  outcome. A worker's 40 items with 200 MB on tmpfs took 7.6 processor seconds, against 4.3 in 0.5.0. One reading now serves both.
+- The witness's cost is [open](bugs/witness-slows-short-commands.md).

@@ -31,7 +31,12 @@ impl Checkout {
     }
 
     fn watch_files(&self) -> io::Result<WriteWatch> {
-        let watch = WriteWatch::new()?;
+        let mut files = 0;
+        self.tree.for_each(|entry| {
+            files += usize::from(self.tree.link_of(entry).is_some());
+            Ok(())
+        })?;
+        let watch = WriteWatch::new(files)?;
         self.tree.for_each(|entry| self.tree.link_of(entry).map_or(Ok(()), |link| watch.add(&link))).map(|()| watch)
     }
 

@@ -15,6 +15,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 use tokio::sync::watch;
 
@@ -36,6 +37,8 @@ pub struct Use {
     tree: Arc<Tree>,
     /// Whether it has the tree's own folders.
     borrows: bool,
+    /// Whether the content has been found unchanged since its command ended, or its worker answered.
+    was_read_at_end: Arc<AtomicBool>,
 }
 
 pub struct Listed {
@@ -119,21 +122,22 @@ pub async fn link(attempt: &Attempt, shared: &mut SharedTree, feeds: Option<Feed
         // A guard that failed has removed it, or a cleaner of temporary files.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Err(CommandOutcome::Lost),
         linked => linked
-            .map(|borrows| Use { tree, borrows })
+            .map(|borrows| Use { tree, borrows, was_read_at_end: Arc::default() })
             .map_err(|error| failure("its shared files could not be linked", error)),
     }
+}
+
+fn watch_files(root: &Path) -> io::Result<WriteWatch> {
+    let all = Glob::confined(["**"]).expect("it is a glob");
+    let files = || all.walk(root, None).filter(|found| !found.as_ref().is_ok_and(|it| !it.metadata.is_file()));
+    let watch = WriteWatch::new(files().count())?;
+    files().try_for_each(|file| watch.add(&file?.on_disk)).map(|()| watch)
 }
 
 impl Listed {
     /// Makes the files read-only, and notes how they are.
     fn seal(root: PathBuf) -> io::Result<Self> {
-        let watch = WriteWatch::new().and_then(|watch| {
-            for found in Glob::confined(["**"]).expect("it is a glob").walk(&root, None) {
-                found.and_then(|it| if it.metadata.is_file() { watch.add(&it.on_disk) } else { Ok(()) })?;
-            }
-            Ok(watch)
-        });
-        let watch = watch.ok();
+        let watch = watch_files(&root).ok();
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
         let needs_hashes =
             watch.is_none() || !offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
@@ -219,11 +223,18 @@ impl Listed {
 
 impl Use {
     pub async fn end(self, attempt: &Attempt) -> Step<()> {
-        let verdict = self.check(attempt, true).await;
+        let verdict = self.check_at_end(attempt).await;
         if let (Tree::Snapshot(tree), true) = (&*self.tree, self.borrows) {
             tree.reclaim(attempt).await;
         }
         verdict
+    }
+
+    /// For when nothing more is made from the tree, so that one reading of its content serves all of the results.
+    pub async fn check_at_end(&self, attempt: &Attempt) -> Step<()> {
+        self.check(attempt, !self.was_read_at_end.load(Ordering::Relaxed)).await?;
+        self.was_read_at_end.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Any command that uses the tree may have made a change, so it is no failure that one of them could be tried

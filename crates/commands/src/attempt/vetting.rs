@@ -57,8 +57,12 @@ impl Attempt {
     }
 
     /// For what is about to be given, if that won't wait for the outcome.
-    pub(super) async fn check_inputs_early(&self, reads: bool) -> Step<()> {
-        if self.is_trusted_early() || self.spec.live { self.check_inputs(reads).await } else { Ok(()) }
+    pub(super) async fn check_inputs_early(&self, has_ended: bool) -> Step<()> {
+        match self.shared.get().filter(|_| self.is_trusted_early() || self.spec.live) {
+            Some(shared) if has_ended => Box::pin(shared.check_at_end(self)).await,
+            Some(_) => self.check_inputs(false).await,
+            None => Ok(()),
+        }
     }
 
     /// Gives writers that can't be killed the grace to end. `find_open` names a result that has one, and may block.

@@ -15,32 +15,48 @@ mod system {
     use std::collections::BTreeSet;
     use std::mem::MaybeUninit;
     use std::os::fd::OwnedFd;
-    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixDatagram};
     use std::sync::{Mutex, PoisonError};
 
-    /// One watch takes at most one of this many parts of its user's allowance, which commands need too.
-    const ALLOWANCE_PARTS: usize = 8;
+    /// Each takes a descriptor.
+    const PORTIONS_MAX: usize = 64;
 
     /// Dropping it blocks for a moment.
     pub struct WriteWatch {
         queue: OwnedFd,
-        files_max: usize,
-        files: AtomicUsize,
+        _portions: Vec<UnixDatagram>,
         written: Mutex<BTreeSet<i32>>,
     }
 
+    fn allowance(name: &str) -> io::Result<usize> {
+        std::fs::read_to_string(format!("/proc/sys/fs/inotify/{name}"))?.trim().parse().map_err(io::Error::other)
+    }
+
+    /// Commands and `emit` need inotify too, so all of a user's engines together take a quarter of its queues and half of its
+    /// watches. A portion of those is held as a socket's name, which is freed however its process ends.
+    fn claim_portions(files: usize) -> io::Result<Vec<UnixDatagram>> {
+        let portions = (allowance("max_user_instances")? / 4).min(PORTIONS_MAX);
+        let files_each = allowance("max_user_watches")? / 2 / portions.max(1);
+        let needed = Some(files.div_ceil(files_each.max(1))).filter(|&it| it <= portions).ok_or(Errno::NOSPC)?;
+        let user = rustix::process::geteuid().as_raw();
+        let claim = |number| {
+            let name = SocketAddr::from_abstract_name(format!("offshoot-inotify-{user}-{number}")).ok()?;
+            UnixDatagram::bind_addr(&name).ok()
+        };
+        let claimed = Vec::from_iter((0..portions).filter_map(claim).take(needed));
+        if needed > 0 && claimed.len() == needed { Ok(claimed) } else { Err(Errno::NOSPC.into()) }
+    }
+
     impl WriteWatch {
-        pub fn new() -> io::Result<Self> {
-            let allowance = std::fs::read_to_string("/proc/sys/fs/inotify/max_user_watches")?;
-            let files_max = allowance.trim().parse::<usize>().map_err(io::Error::other)? / ALLOWANCE_PARTS;
+        /// It has room for this many files.
+        pub fn new(files: usize) -> io::Result<Self> {
+            let _portions = claim_portions(files)?;
             let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-            Ok(Self { queue, files_max, files: 0.into(), written: Mutex::default() })
+            Ok(Self { queue, _portions, written: Mutex::default() })
         }
 
         pub fn add(&self, file: &Path) -> io::Result<()> {
-            if self.files.fetch_add(1, Ordering::Relaxed) >= self.files_max {
-                return Err(Errno::NOSPC.into());
-            }
             self.number_of(file).map(drop)
         }
 
@@ -79,7 +95,7 @@ mod system {
     pub struct WriteWatch(std::convert::Infallible);
 
     impl WriteWatch {
-        pub fn new() -> io::Result<Self> {
+        pub fn new(_files: usize) -> io::Result<Self> {
             Err(io::ErrorKind::Unsupported.into())
         }
 
