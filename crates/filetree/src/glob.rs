@@ -155,7 +155,14 @@ impl Glob {
         self.matches_as(path, false)
     }
 
-    /// The same for a file or for an empty folder, though a walk gives that only where it takes whole trees.
+    /// Whether a walk would take what is at this path, or look in it if it were a folder.
+    pub fn may_reach(&self, path: &[u8]) -> bool {
+        let end = parts(path).try_fold(self.start(), |from, name| self.advance_as(&from, name, || true));
+        end.is_some_and(|end| self.takes_file(&end) || self.may_match_below(&end))
+    }
+
+    /// The same as [`Self::matches`] for a file or for an empty folder, though a walk gives that only where it takes whole
+    /// trees.
     pub fn matches_as(&self, path: &[u8], is_folder: bool) -> bool {
         self.matches_among(path, is_folder, |_| false)
     }

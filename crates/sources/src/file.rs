@@ -29,6 +29,7 @@ static HELD_FILES: AtomicUsize = AtomicUsize::new(0);
 pub fn start(store: &Arc<dyn Access>, start: Start) -> Result<Box<dyn Treatment>> {
     let root = store.root()?;
     let given = root.locate_for_reading(start.args[0].as_bytes())?;
+    root.check_is_no_services_descriptor(start.args[0].as_bytes())?;
     let metadata = fs::metadata(&given).cant("read", &given)?;
     if !metadata.is_file() {
         let why = if metadata.is_dir() {

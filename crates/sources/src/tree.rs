@@ -56,6 +56,7 @@ impl LocalGlob {
         let links_to =
             args.get(3).into_iter().flat_map(Value::as_slice).map(|it| linked_folder(root, &base, it.as_bytes()));
         let glob = pattern.to_glob()?.with_links_to(links_to.collect::<Result<_>>()?);
+        Enclosure::check_glob(root, &pattern.base, &glob)?;
         glob.check_readings_in(&base).or_else(offshoot_state::error::fail)?;
         let only = pattern.is_literal().then(|| root.locate(args[0].as_bytes()));
         let guard = Arc::new(Guard(Enclosure::of(root)?.cloned()));

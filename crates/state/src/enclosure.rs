@@ -7,7 +7,7 @@ use crate::error::{Context, Result, found};
 use crate::own_folder::shared_paths::is_shared;
 use crate::paths::is_absent;
 use crate::root::Root;
-use offshoot_filetree::LinkGuard;
+use offshoot_filetree::{Glob, LinkGuard};
 use offshoot_os::{path_bytes, path_from_bytes};
 use offshoot_treatment::Fault;
 use std::collections::HashMap;
@@ -94,6 +94,14 @@ impl Enclosure {
     pub fn check(root: &Root, given: &Path) -> Result<()> {
         let Some(own) = Self::of(root)? else { return Ok(()) };
         own.check_not_foreign(given).and_then(|()| own.resolve(&own.folder, given)).map_err(Fault::Trouble)
+    }
+
+    /// The same for a glob whose fixed folders, as the program gave them, are above an upload's absolute path.
+    pub fn check_glob(root: &Root, base: &Path, glob: &Glob) -> Result<()> {
+        let Some(own) = Self::of(root)?.filter(|_| base.is_absolute()) else { return Ok(()) };
+        let foreign = own.remarks.iter().filter(|(_, remark)| **remark == Remark::Foreign).map(|(path, _)| path);
+        let is_reached = |path: &&PathBuf| path.strip_prefix(base).is_ok_and(|it| glob.may_reach(path_bytes(it)));
+        foreign.filter(is_reached).min().map_or(Ok(()), |path| own.check_not_foreign(path).map_err(Fault::Trouble))
     }
 
     fn check_not_foreign(&self, given: &Path) -> Result<(), String> {

@@ -45,6 +45,8 @@ pub struct Root {
     pub keeps_records: bool,
     base: PathBuf,
     pub lost_base: OnceLock<LostBase>,
+    /// Set if a service has started this process.
+    pub served: OnceLock<()>,
     /// Its canonical path, if it holds what was uploaded for the run.
     pub uploaded: OnceLock<PathBuf>,
     pub enclosure: OnceLock<Arc<Enclosure>>,
@@ -90,6 +92,7 @@ impl Root {
             keeps_records: true,
             base,
             lost_base: OnceLock::new(),
+            served: OnceLock::new(),
             uploaded: OnceLock::new(),
             enclosure: OnceLock::new(),
             checked_uploads: crate::uploaded::Checked::new(&folder.path),
@@ -211,13 +214,28 @@ impl Root {
         self.check_outside_record(&path).map(|()| path)
     }
 
-    /// Whoever holds the file behind a name such as `/dev/stdout` would go on writing to one that was replaced.
-    pub fn check_is_no_descriptor(&self, given: &[u8]) -> Result<()> {
+    fn is_descriptor(&self, given: &[u8]) -> bool {
         let follow = |link: &PathBuf| Some(folder_of(link).join(fs::read_link(link).ok()?));
         let mut names = std::iter::successors(Some(self.locate(given)), follow).take(LINKS_MAX);
         let holds_descriptors =
             |it: PathBuf| it == Path::new("/dev/fd") || it.starts_with("/proc") && it.ends_with("fd");
-        if names.any(|name| folder_of(&name).canonicalize().is_ok_and(holds_descriptors)) {
+        names.any(|name| folder_of(&name).canonicalize().is_ok_and(holds_descriptors))
+    }
+
+    /// At a service, a name such as `/dev/stdin` doesn't mean the submitter's input.
+    pub fn check_is_no_services_descriptor(&self, given: &[u8]) -> Result<()> {
+        match self.served.get().is_some() && self.is_descriptor(given) {
+            true => Err(offshoot_treatment::Fault::Trouble(format!(
+                "can't read `{}`: it stands for an open file, and `submit` sends none. Put it in a file, for --upload",
+                String::from_utf8_lossy(given)
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    /// Whoever holds the file behind a name such as `/dev/stdout` would go on writing to one that was replaced.
+    pub fn check_is_no_descriptor(&self, given: &[u8]) -> Result<()> {
+        if self.is_descriptor(given) {
             let given = String::from_utf8_lossy(given);
             return fail(format!(
                 "can't write `{given}`: it is a device or a pipe, or stands for an open file. Use `stdout()`"

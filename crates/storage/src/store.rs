@@ -132,6 +132,11 @@ impl Store {
         _ = self.root().map(|root| root.lost_base.set(offshoot_state::root::LostBase { why, may_write }));
     }
 
+    /// Says that this process's open files are a service's, and not those of whoever asked for the run.
+    pub fn note_served(&self) {
+        _ = self.root().map(|root| root.served.set(()));
+    }
+
     /// Limits what `stdin`, `stdout`, `append` and stored streams together may keep in the state folder.
     pub fn set_spool_quota(&self, bytes: u64) {
         if let Some(root) = &self.root {

@@ -120,14 +120,17 @@ fn a_key_takes_another_clone_but_no_other_refs_or_staged_files() {
         };
         let make = format!(
             "for it in lib origin; do
-                git init -q -b main --object-format={format} $it; echo one > $it/code; git -C $it add .; git -C $it commit -qm one
+                git init -q -b main --object-format={format} $it; echo one | tee $it/code $it/code$(seq -s- 60) > $it/copy
+                git -C $it add .; git -C $it commit -qm one
             done
             git -C origin submodule -q add ../lib refs; git -C origin commit -qm two; git -C origin tag -am first v1"
         );
         let clone = "rm -rf in; git clone -q --recurse-submodules origin in; touch in/untracked";
         submit_after(&format!("{make}; {clone}"), 0);
         submit_after(&format!("{clone}; git -C in gc -q; git -C in/refs gc -q; git -C in config a.token renewed"), 0);
+        submit_after(&format!("{clone}; git -C in update-index --index-version 4"), 0);
         for change in [
+            "git -C in update-index --index-version 4 --add untracked",
             "git -C in commit -q --allow-empty -m three",
             "git -C in tag v2; git -C in pack-refs --all",
             "git -C in update-ref refs/remotes/origin/main HEAD^",
@@ -173,4 +176,15 @@ fn a_program_that_reads_its_input_is_submitted_only_with_an_empty_one() {
         assert_contains(String::from_utf8(refused.stderr).unwrap(), "sends no input");
     }
     assert_eq!((submit(Stdio::null()).status.code(), &*service.read("backup")), (Some(0), ""));
+}
+
+#[test]
+fn no_open_file_of_the_services_passes_for_the_submitters_input() {
+    let service = Service::new(&[]);
+    service.write("p.flow", r#"treatment main(path: String) { read(path) | write("backup") }"#);
+    service.write("backup", "yesterday");
+    for path in ["path=/dev/stdin", "path=/dev/fd/0", "path=/dev/fd/63"] {
+        assert_contains(service.command(&["submit", "p.flow", path, "--wait"], 1).1, "`submit` sends none");
+    }
+    assert_eq!(service.read("backup"), "yesterday");
 }

@@ -165,6 +165,25 @@ fn an_uploads_absolute_path_fails_unless_the_service_has_the_same_file_there() {
 }
 
 #[test]
+fn a_glob_from_above_fails_only_if_it_reaches_an_uploads_absolute_path() {
+    let mut scene = Scene::new("mkdir -p in/sub; echo mine | tee in/a.txt in/sub/b.txt; echo shared > in/c.csv");
+    scene.0.kill();
+    scene.0.start(&["--concurrency", "0"]);
+    let submit = |glob| {
+        let words = format!("path=HERE/{glob}|--upload=in/a.txt|--upload=in/sub");
+        scene.offshoot("submit", GLOB, &words).1.trim().to_owned()
+    };
+    let (reaching, beside) = (["in/a.txt", "in/*.txt", "in/*/b.txt", "i*/**"].map(submit), submit("in/*.csv"));
+    scene.0.shell("cd project/in; rm -r a.txt sub");
+    scene.0.kill();
+    scene.0.start(&[]);
+    for id in reaching {
+        assert_contains(&scene.0.expect(&id, "failed")["message"], "is the submitter's path");
+    }
+    scene.0.expect(&beside, "succeeded");
+}
+
+#[test]
 fn an_upload_and_a_download_keep_the_fractions_of_times() {
     let scene = Scene::new(
         "mkdir -p in/sub; touch -d @1700000000.000000002 in/sub/new; touch -d @-0.25 in/old; touch -d @5.5 in/sub",

@@ -125,6 +125,9 @@ impl Live {
         };
         runner.keep_folders(host, crate::questions::folder_line(&driver, None, None));
         runner.keep_checkpoints(crate::questions::checkpoint_line(&driver, None));
+        if launch.is_served {
+            root.store.note_served();
+        }
         let own_id = (launch.release >= offshoot_graph::Release::V0_6).then_some(&*launch.id);
         let checkpoints = Arc::new(Checkpoints::new(&root.place, own_id));
         let has_checkpoints = has_command_with(&program, &[CommandOption::Checkpoint]);

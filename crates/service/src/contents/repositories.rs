@@ -83,24 +83,39 @@ fn loose_refs(packed: &[u8]) -> Option<Vec<(PathBuf, blake3::Hash)>> {
     lines.map(loose).collect()
 }
 
-/// The hash of the modes, ids, flags and names in an index of version 2 or 3, without what it knows of the disk.
+/// The hash of the modes, ids, flags and names in an index, without what it knows of the disk.
 fn staged(index: &[u8], id_bytes: usize) -> Option<blake3::Hash> {
     const MODE: std::ops::Range<usize> = 24..28;
     const ID_AT: usize = 40;
     const HAS_MORE_FLAGS: u16 = 0x4000;
     const NAME_LENGTH: u16 = 0xfff;
-    let rest = index.strip_prefix(b"DIRC\0\0\0\x02").or(index.strip_prefix(b"DIRC\0\0\0\x03"))?;
-    let ((count, mut rest), mut hasher) = (rest.split_first_chunk()?, blake3::Hasher::new());
+    let (version @ 2..=4, rest) = index.strip_prefix(b"DIRC\0\0\0")?.split_first()? else { return None };
+    let ((count, mut rest), shares_starts) = (rest.split_first_chunk()?, *version == 4);
+    let (mut name, mut hasher) = (Vec::new(), blake3::Hasher::new());
     for _ in 0..u32::from_be_bytes(*count) {
         let flags = u16::from_be_bytes(*rest.get(ID_AT + id_bytes..)?.first_chunk()?);
-        let name_at = ID_AT + id_bytes + if flags & HAS_MORE_FLAGS == 0 { 2 } else { 4 };
-        let length = rest.get(name_at..)?.iter().position(|&byte| byte == 0)?;
-        if length == 0 || length.min(NAME_LENGTH.into()) != usize::from(flags & NAME_LENGTH) {
+        let (fixed, after) =
+            rest.split_at_checked(ID_AT + id_bytes + if flags & HAS_MORE_FLAGS == 0 { 2 } else { 4 })?;
+        let (dropped, ending) = if shares_starts { take_number(after)? } else { (name.len(), after) };
+        let length = ending.iter().position(|&byte| byte == 0)?;
+        name.truncate(name.len().checked_sub(dropped)?);
+        name.extend(&ending[..length]);
+        if name.is_empty() || name.len() != usize::from(flags & NAME_LENGTH) {
             return None;
         }
-        hasher.update(&rest[MODE]).update(&rest[ID_AT..=name_at + length]);
-        rest = rest.get((name_at + length + 1).next_multiple_of(8)..)?;
+        hasher.update(&fixed[MODE]).update(&fixed[ID_AT..]).update(&name).update(&[0]);
+        let used = rest.len() - ending.len() + length + 1;
+        rest = rest.get(if shares_starts { used } else { used.next_multiple_of(8) }..)?;
     }
     // With this extension, further entries are in another file.
     (!rest.starts_with(b"link")).then(|| hasher.finalize())
+}
+
+/// How much of the previous name an entry drops, in Git's seven bits to a byte. Two of those hold any name's length.
+fn take_number(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    match *bytes {
+        [only @ ..0x80, ref rest @ ..] => Some((only.into(), rest)),
+        [high, low @ ..0x80, ref rest @ ..] => Some(((usize::from(high & 0x7f) + 1) * 0x80 + usize::from(low), rest)),
+        _ => None,
+    }
 }
