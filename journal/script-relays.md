@@ -38,3 +38,21 @@ So the relay is a shell that runs `cat`, and looks for its reader each second.
 - `for x in; do :; done` is the one command that was found to leave `$_`, `PIPESTATUS` and the trace alone.
 - **`inherit_errexit` stays on,** and a `$(...)` among words turns `-e` off. The other way round would have added words to every `x=$(...)`.
 
+
+## Cost
+
+Timed by `time` inside the script, with release builds: medians of three, on a machine with three times more work than cores. So
+trust the processor time, and not the clock, which is in brackets.
+
+| | Plain bash | 0.5.0 | Relays |
+|---|---|---|---|
+| `echo a \| wc -c`, each of 200 | 2.7 ms (3.8) | 5.5 ms (9.5) | 6.4 ms (10.5) |
+| `seq 1 \| wc -c`, a printer, each of 200 | 3.2 ms (5.3) | 4.3 ms (7.6) | 5.5 ms (11.3) |
+| `head -c 2G /dev/zero \| wc -c` | 1.5 s (3.5) | 1.5 s (1.6) | 1.8 s (1.9) |
+
+A pipe adds about 2 KB of text. Text that passes 128 KiB goes to bash in pieces, which `eval` joins.
+
+## Older shells
+
+CI has only bash 5.2. Up to 5.1, bash finds the end of a `$(...)` without parsing it, and a `case` there easily misleads it. After a
+change to the added words, run `checks/scripts` with conda-forge's 4.4.18 and 5.1.16 first on the `PATH`.

@@ -115,7 +115,7 @@ fn code_for(words: &[&[u8]], rules: &mut Rules) -> Option<Vec<u8>> {
             let (read, evaluated) = match if_changed(&text) {
                 new if is_piped => (new.unwrap_or(text), Vec::new()),
                 None => return Some(Vec::new()),
-                Some(new) if own_name::can_be_given() => own_name::loader(&file, &new),
+                Some(new) if own_name::can_be_given() => (own_name::loader(&file, rules.names_statuses), new),
                 Some(_) if own_name::is_used_in(&text) => return None,
                 Some(new) => (new, Vec::new()),
             };

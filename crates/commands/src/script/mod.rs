@@ -2,6 +2,7 @@
 //!
 //! Words are added for the failures that bash would miss or make up, and no line moves. See `journal/rule-scripts.md`.
 
+mod arguments;
 mod asides;
 mod inclusions;
 mod jobs;
@@ -36,7 +37,7 @@ const HAS_NO_READER: &str = "[[ -p /dev/stdout ]] && builtin read -t 0 <&1";
 
 pub fn argv(author: Author, script: &[u8], env: &[(String, Bytes)]) -> Result<Vec<Bytes>, String> {
     let text = wrapped(script, Part::Whole(author), &mut Rules::of_environment(env))?;
-    Ok(["bash", "-e", "-o", "pipefail", "-c"].map(Bytes::from).into_iter().chain([text.into()]).collect())
+    Ok(arguments::of(text.into()))
 }
 
 #[derive(Clone, Copy)]

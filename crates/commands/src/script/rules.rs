@@ -25,7 +25,8 @@ impl Rules {
         let any = |test: fn(&[u8]) -> bool| env.iter().any(|(_, value)| test(value));
         Self {
             includes_by_variable: any(scan::starts_with_inclusion),
-            names_statuses: any(|value| has(value, STATUSES) > 0),
+            // Bash reads that file by itself, out of sight.
+            names_statuses: any(|value| has(value, STATUSES) > 0) || env.iter().any(|(name, _)| name == "BASH_ENV"),
             inherits_errexit: any(asks_to_inherit_errexit),
             ..Self::default()
         }
@@ -85,11 +86,17 @@ fn assigns_inclusion(text: &[u8]) -> bool {
     (0..text.len()).filter(starts_value).any(|at| scan::starts_with_inclusion(&text[at..]))
 }
 
-/// Whether it names that with no pipeline of its own since its start, or its function's.
+/// Whether it names that with no pipeline of its own since its start, or its function's. One in a substitution that has
+/// closed by then has left no statuses.
 fn reads_callers_statuses(text: &[u8], outline: &Outline) -> bool {
     let is_code = |at: &usize| !outline.inert.iter().any(|part| part.contains(at));
     (0..text.len()).filter(|&at| text[at..].starts_with(STATUSES.as_bytes())).filter(is_code).any(|at| {
         let start = outline.functions.iter().map(|name| name.end).filter(|&end| end <= at).max().unwrap_or(0);
-        !outline.pipelines.iter().any(|it| (start..=at).contains(&it.text.end))
+        let is_closed = |end: usize| {
+            let mut insides = outline.unchecked_captures.iter().chain(&outline.substitutions);
+            matches!(text[end..].trim_ascii_start().first(), Some(b')' | b'`'))
+                || insides.any(|inside| inside.start < end && end <= inside.end && inside.end < at)
+        };
+        !outline.pipelines.iter().any(|it| (start..=at).contains(&it.text.end) && !is_closed(it.text.end))
     })
 }

@@ -31,6 +31,9 @@ const COPY: &str = "_sh_deaf=(HUP INT QUIT USR1 USR2 ALRM TERM); builtin trap \"
     until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done; \
     builtin wait $!; fi 2>/dev/null && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
 
+/// Runs a printer, and keeps what it says. Its output goes by a descriptor that is free, since it may read any of the script's.
+const HEAR: &str = r#"_sh_fd=9; while [[ -e /dev/fd/$_sh_fd ]]; do ((++_sh_fd)); done; builtin eval '{ _sh_said=$("$@" 2>&1 '">&$_sh_fd $_sh_fd>&-); } $_sh_fd>&1""#;
+
 /// Goes before a printer's words. It is the stage's only command, or the substitution's.
 pub(super) const PRINT: &str = "${BASH_VERSION+\"_sh_print\"} ";
 
@@ -78,8 +81,9 @@ pub(super) fn edits(pipeline: &Pipeline, setting: Setting, line: impl Fn(usize) 
     if restates {
         let stages = pipeline.writers.len() + 1;
         let replay = replay("PIPESTATUS", (0..stages).map(|stage| 2 * stage));
-        add(pipeline.text.start, Order::OpenRestating, format!("case $((_sh_stages = {stages})) in (*) "));
-        let close = format!("; {}; {replay} && {NOTHING};; esac ", computing("_sh_stages = 0"));
+        // Before 5.2, bash loses its way in a substitution with such a `case`, unless that is in braces.
+        add(pipeline.text.start, Order::OpenRestating, format!("{{ case $((_sh_stages = {stages})) in (*) "));
+        let close = format!("; {}; {replay} && {NOTHING};; esac; }} ", computing("_sh_stages = 0"));
         add(pipeline.text.end, Order::CloseRestating, close);
     }
     edits
@@ -118,22 +122,26 @@ fn drain(complaint: Option<&str>) -> String {
 }
 
 /// One stage, which does the rest once its reader has gone. If its copy has failed, so does the script. Another kind of shell
-/// may have been sent its function, and only copies.
+/// may have been sent its function, and only copies. The trace may go to any descriptor, so it is turned off first.
+/// Before 5.1, POSIX mode has no `<(...)`.
 fn relay(rest: &str) -> String {
     let code = format!(
-        "{COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
+        "exec 4>&1 >/dev/null; {COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
          builtin exit $_sh_status; }}; {rest}builtin exit 0"
     );
-    format!("{{ {{ {OWN_PROCESS}}} 2>&- || exec cat >&4; builtin eval {}; }} 4>&1 >/dev/null", quoted_text(&code))
+    format!(
+        "{{ {{ builtin set +o posix; builtin unset -f exec command; {OWN_PROCESS}}} 2>&- >/dev/null || exec cat; builtin eval {}; }}",
+        quoted_text(&code)
+    )
 }
 
 /// Defines the function of [`PRINT`]. A printer that has lost its reader succeeds, unless it had complained by then: `cat` goes
 /// on after a file that it can't read. One that follows files may wait for them. Other text may have made a function of its name.
 pub(super) fn printer(manner: Manner, complaint: Option<&str>) -> String {
     let body = format!(
-        "if builtin declare -F -- \"$1\" >/dev/null; then \"$@\" | {}; builtin exit; fi; {OWN_PROCESS}\
+        "if builtin declare -F -- \"$1\" >/dev/null; then \"$@\" | {}; builtin exit; fi; {{ {OWN_PROCESS}}} 2>&-; \
          if [[ \" $* \" = *'tail '* && \" $* \" =~ \\ (--follow|-[[:alnum:]]*[fF]) ]]; then _sh_said=; \"$@\"; \
-         else {{ _sh_said=$(\"$@\" 2>&1 >&9 9>&-); }} 9>&1; fi; _sh_status=$?; \
+         else {HEAR}; fi; _sh_status=$?; \
          [[ ! $_sh_said ]] || builtin printf '%s\\n' \"$_sh_said\" >&2; \
          if {LOST_READER}; then [[ ! $_sh_said ]]; builtin exit; fi; builtin exit $_sh_status",
         relay(&drain(complaint))

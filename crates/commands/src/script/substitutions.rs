@@ -192,7 +192,7 @@ impl Author {
 
 /// Whether the script that these arguments run may leave a note.
 pub fn may_leave_note(argv: &[bytes::Bytes]) -> bool {
-    argv.last().is_some_and(|text| text.starts_with(PRELUDE.as_bytes()))
+    super::arguments::start_of_text(argv).is_some_and(|text| text.starts_with(PRELUDE.as_bytes()))
 }
 
 /// Enough for its first line.

@@ -456,3 +456,25 @@ fn a_signal_to_the_group_is_outlasted_for_as_long_as_a_stage_outlasts_it() {
         assert_results(&[(&script, 0, "saved")]);
     }
 }
+
+#[test]
+fn relays_and_printers_take_no_descriptor_of_the_script() {
+    for fd in 3..=10 {
+        let traced = format!("exec {fd}> trace; BASH_XTRACEFD={fd}; set -x; echo a | sort | cat; seq 2 | cat");
+        assert_results(&[
+            (&traced, 0, "a 1 2"),
+            (&format!("echo a > f; exec {fd}< f; cat /dev/fd/{fd} | sort"), 0, "a"),
+        ]);
+    }
+}
+
+#[test]
+fn a_printer_says_nothing_of_read_only_variables() {
+    let Output { stdout, stderr, .. } = run("readonly TMOUT=900; seq 1 | sort");
+    assert_eq!((&stdout[..], &stderr[..]), (&b"1\n"[..], &b""[..]));
+}
+
+#[test]
+fn a_relay_calls_no_function_of_the_script() {
+    assert_results(&[("exec() { echo \"run $*\"; \"$@\"; }; command() { :; }; echo a | sort", 0, "a")]);
+}

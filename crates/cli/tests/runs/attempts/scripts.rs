@@ -336,3 +336,33 @@ fn traps_and_included_text_see_no_relay_in_pipestatus() {
     }
     assert_fails_with(&format!(". ./lib; {failure}; show"), library, "name PIPESTATUS in the script too");
 }
+
+#[test]
+fn a_sourced_file_starts_with_its_callers_pipestatus() {
+    let library = "echo ${PIPESTATUS[*]} $? | cat";
+    for (pipeline, seen) in [("(exit 4) | :", "4 0 0\n"), (": | : | : | : | (exit 3)", "0 0 0 0 3 3\n")] {
+        let script = format!("set +e +o pipefail # PIPESTATUS\n{pipeline}; . ./lib");
+        assert_eq!(run(&script, library, "succeeded").text(), seen, "{script}");
+    }
+}
+
+#[test]
+fn a_library_never_sees_a_relay_in_pipestatus() {
+    let failure = "set +e; : | (exit 3); show";
+    for stamp in ["$(date | cat)", "$(date | cat || true)"] {
+        let library = format!("show() {{ echo \"{stamp} ${{PIPESTATUS[1]}}\"; }}");
+        assert_fails_with(&format!(". ./lib; {failure}"), &library, "name PIPESTATUS in the script too");
+    }
+    let folder = Folder::new();
+    folder.write("in/lib", "show() { echo ${PIPESTATUS[1]}; }");
+    let body = format!("sh('{failure}', files: read_files(\"in/*\"), env: {{ BASH_ENV: \"./lib\" }}) | stdout()");
+    assert_eq!(folder.start_body(&body, "").ends("succeeded").text(), "3\n");
+}
+
+#[test]
+fn added_words_make_no_script_too_long_to_start() {
+    let start = format!("unused() {{\n{}}}\ntext={}\n", "a | b\n".repeat(150), "é".repeat(140_000));
+    let script = format!("{start}echo $# $0 $LINENO $(echo $text | tr -d é | wc -c); trap 'echo error' ERR; . ./lib");
+    assert_eq!(run(&script, "echo $BASH_SOURCE | cat", "succeeded").text(), "0 bash 154 1\n./lib\n");
+    assert_eq!(run(&format!("{start}exec {UNPACK}"), "", "failed").outcome["exit_code"], 3);
+}
