@@ -55,4 +55,4 @@ A pipe adds about 2 KB of text. Text that passes 128 KiB goes to bash in pieces,
 ## Older shells
 
 CI has only bash 5.2. Up to 5.1, bash finds the end of a `$(...)` without parsing it, and a `case` there easily misleads it. After a
-change to the added words, run `checks/scripts` with conda-forge's 4.4.18 and 5.1.16 first on the `PATH`.
+change to the added words, run `checks/scripts` with conda-forge's 4.4.18 and 5.1.16 first in its `--path`.

@@ -38,7 +38,7 @@ class Result:
 
 
 def execute(argv: list[str], top: Path) -> Result:
-    environment = {"PATH": "/usr/bin:/bin", "HOME": str(top), "TMPDIR": str(top)}
+    environment = {"PATH": os.environ["PATH"], "HOME": str(top), "TMPDIR": str(top)}
     child = subprocess.Popen(
         argv,
         cwd=top / "work",
@@ -94,7 +94,9 @@ def main() -> None:
     parser.add_argument("--binary", required=True)
     parser.add_argument("--seeds", default="0..300", help="such as 0..300")
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--path", default="/usr/bin:/bin", help="where scripts find bash and other programs")
     options = parser.parse_args()
+    os.environ["PATH"] = options.path
     seeds = range(*map(int, options.seeds.split("..")))
     with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(options.jobs) as pool:
         binary = shutil.copy(options.binary, name)

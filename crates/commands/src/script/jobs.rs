@@ -24,7 +24,7 @@ pub(super) fn keep_status() -> String {
     let wait = "while _sh_again=; builtin wait $!; _sh_status=$?; [[ $_sh_again ]]; do :; done";
     format!(
         "builtin trap _sh_again=1 HUP USR1 USR2 ALRM TERM; {FIND_JOB}exec <&- >&-; builtin eval '{wait}'; \
-         [[ $_sh_status = 0 || ! -o pipefail ]] || {}builtin exit $_sh_status; ",
+         [[ $_sh_status = 0 || $SHELLOPTS != *pipefail* ]] || {}builtin exit $_sh_status; ",
         note("")
     )
 }

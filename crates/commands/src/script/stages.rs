@@ -13,8 +13,10 @@ use offshoot_bash::{Output, Pipeline, Writer};
 const CUT_OFF: &str = "a stage of a pipeline was cut off: 10 s or 256 MiB after its reader had stopped, it was still at \
     work. Send its output to a file, or allow that with { stage || true; }";
 
-/// The next reader must see its end first. An input that has ended costs no process.
-pub(super) const DRAIN: &str = "[[ ! -o pipefail ]] || { exec >&-; ! builtin read -r -d '' -n 1 -t 10 _sh_word \
+/// The next reader must see its end first. An input that has ended costs no process. Before 5.1, `[[ -o pipefail ]]` is false
+/// once any function has used `local -`.
+pub(super) const DRAIN: &str = "[[ $SHELLOPTS != *pipefail* ]] || { exec >&-; \
+    ! builtin read -r -d '' -n 1 -t 10 _sh_word \
     || command \"$(command -pv timeout || builtin echo timeout)\" 10 \"$(command -pv head || builtin echo head)\" \
     -c 268435456 >/dev/null 2>&1 || :; }; ";
 
@@ -116,7 +118,7 @@ fn drain(complaint: Option<&str>) -> String {
     let Some(complaint) = complaint else { return DRAIN.into() };
     let read = "builtin read -r -d \"\" -n 1";
     format!(
-        "[[ -o pipefail ]] || builtin exit 0; {DRAIN}{complaint}{read} -t 1; \
+        "[[ $SHELLOPTS = *pipefail* ]] || builtin exit 0; {DRAIN}{complaint}{read} -t 1; \
          case $? in (0) _sh_cut;; (1) ;; (*) {{ {read} && _sh_cut; }} <&0 & esac; "
     )
 }
@@ -130,7 +132,7 @@ fn relay(rest: &str) -> String {
          builtin exit $_sh_status; }}; {rest}builtin exit 0"
     );
     format!(
-        "{{ {{ builtin set +o posix; builtin unset -f exec command; {OWN_PROCESS}}} 2>&- >/dev/null || exec cat; builtin eval {}; }}",
+        "{{ {{ {OWN_PROCESS}builtin unset -f exec command; builtin set +o posix; }} 2>&- >/dev/null || exec cat; builtin eval {}; }}",
         quoted_text(&code)
     )
 }

@@ -68,7 +68,7 @@ pub(super) fn relay(at: usize) -> String {
     format!(
         "> >({{ builtin set +e; builtin trap - ERR; \
          {}PATH=/usr/bin:/bin:$PATH command cat && builtin exit; _sh_status=$?; \
-         if {HAS_NO_READER}; then [[ -o pipefail ]] || builtin exit; ( {DRAIN}); builtin read -r -d '' -n 1 -t 1; \
+         if {HAS_NO_READER}; then [[ $SHELLOPTS = *pipefail* ]] || builtin exit; ( {DRAIN}); builtin read -r -d '' -n 1 -t 1; \
          (($? == 1)) || PATH=/usr/bin:/bin:$PATH exec sleep 9 </dev/null; \
          elif builtin kill -0 $$; then {NOTE}{SIGNAL}fi; builtin exit; }} 2>/dev/null) ",
         enrol(at)
@@ -85,7 +85,7 @@ pub(super) const CLOSE_SPARE_PIPE: &str = "builtin eval 'for ((_sh_fd = 63; _sh_
 pub(super) fn await_end(manner: Manner, at: usize, line: &str) -> String {
     let nap = "command -p sleep 0.01 || command sleep 0.01 || :";
     let wait = manner.unseen(&format!(
-        "_sh_until=$((SECONDS + 11)) _sh_late= _sh_relay=; [[ $- = *e* && -o pipefail && ${{_sh_note-}} ]] && {{ \
+        "_sh_until=$((SECONDS + 11)) _sh_late= _sh_relay=; [[ $- = *e* && $SHELLOPTS = *pipefail* && ${{_sh_note-}} ]] && {{ \
          until IFS=' ' builtin read -r _sh_turn _sh_relay <\"$_sh_note.$BASHPID.relay{at}\" && [[ $_sh_turn = $_sh_turn{at} ]] \
          || ((_sh_status || SECONDS >= _sh_until)); do {nap}; done; \
          while [[ -p /proc/$_sh_relay/fd/1 ]] && builtin read -t 0 0>>\"/proc/$_sh_relay/fd/1\"; do \
@@ -135,7 +135,7 @@ pub(super) fn end(role: Role, is_tested: bool, enrolment: &str, line: &str) -> S
     let start = &format!(" <&0 & {{ _sh_killed=; builtin trap '_sh_killed=1; builtin kill $!' TERM; {enrolment}")[..];
     let wait = [
         "builtin wait $! && builtin exit; _sh_status=$?; if [[ $_sh_killed ]] || { ",
-        if role == Role::Worker { "[[ ! -o pipefail ]] && " } else { "" },
+        if role == Role::Worker { "[[ $SHELLOPTS != *pipefail* ]] && " } else { "" },
         LOST_READER,
         "; }; then builtin exit $_sh_status; fi; ",
     ];

@@ -8,7 +8,7 @@ use offshoot_bash::{self as scan, has};
 pub(super) const CHECK: &str = "check";
 
 /// A pipeline that has failed only by SIGPIPE may have made a condition false.
-const PIPELINE_CHECK: &str = "[[ ! -o pipefail || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]] || { trap - DEBUG; \
+const PIPELINE_CHECK: &str = "[[ $SHELLOPTS != *pipefail* || \" ${PIPESTATUS[*]-}\" != *\" 141 \"*0 ]] || { trap - DEBUG; \
     echo \"SIGPIPE in a pipeline that sh could not look into: run that text with bash, or set +o pipefail\" >&2 || :; \
     kill -PIPE $$; exit 141; }";
 

@@ -355,7 +355,7 @@ fn a_library_never_sees_a_relay_in_pipestatus() {
     }
     let folder = Folder::new();
     folder.write("in/lib", "show() { echo ${PIPESTATUS[1]}; }");
-    let body = format!("sh('{failure}', files: read_files(\"in/*\"), env: {{ BASH_ENV: \"./lib\" }}) | stdout()");
+    let body = format!("sh('''{failure}''', files: read_files(\"in/*\"), env: {{ BASH_ENV: \"./lib\" }}) | stdout()");
     assert_eq!(folder.start_body(&body, "").ends("succeeded").text(), "3\n");
 }
 
