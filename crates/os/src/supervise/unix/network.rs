@@ -22,17 +22,41 @@ const PAIRS: u32 = 1 << 16;
 const SETTINGS: &str = "/proc/sys/net/ipv4/conf";
 const SYSTEM_PATH: &str = "/usr/sbin:/sbin:/usr/bin:/bin";
 
+/// Of a pair, so that any packet that has reached the machine fits. What a sandbox sends is held to the usual size.
+const LARGEST_PACKET: u32 = 65535;
+const USUAL_PACKET: u32 = 1500;
+
+/// By default, the kernel forgets a quiet connection within minutes if one side has shut its writing, or its window is full.
+const PATIENCE: &str = "ct timeout patient { protocol tcp; l3proto ip;
+    policy = { established: 432000, fin_wait: 432000, close_wait: 432000, retrans: 432000, unack: 432000, last_ack: 300 }; }";
+
 /// A sandbox can't choose its port, which could be one of the machine's own servers'.
+const PORTS: &str = "32768-60999 fully-random";
+
+/// The kernel forgets what it has masqueraded when the interface restarts, so TCP gets its address by `snat`. If none is known
+/// for the next hop, the packet is masqueraded only to learn it, marked with a TTL that no forwarded one has, and dropped: the
+/// sandbox sends it again. `fib` tests that the machine still has an address, and can only read it from the packet.
 const MACHINES_RULES: &str = r#"
     table ip offshoot {
+        PATIENCE
+        map learnt { type iface_index . ipv4_addr : ipv4_addr; flags dynamic, timeout; timeout 1d; size 65535; }
+        chain known_sources { }
         chain answers { type filter hook prerouting priority dstnat + 1; }
         chain forward { type filter hook forward priority filter; }
         chain sources { type nat hook postrouting priority srcnat; }
+        chain lessons { type filter hook postrouting priority srcnat + 1; }
     }
     flush table ip offshoot
     add rule ip offshoot forward iifname "offshoot*" ct state invalid drop
-    add rule ip offshoot sources iifname "offshoot*" meta l4proto { tcp, udp } masquerade to :32768-60999 fully-random
+    add rule ip offshoot forward iifname "offshoot*" meta l4proto tcp ct state new ct timeout set "patient"
+    add rule ip offshoot forward iifname "offshoot*" tcp flags syn tcp option maxseg size set rt mtu
+    add rule ip offshoot sources iifname "offshoot*" meta l4proto tcp jump known_sources
+    add rule ip offshoot sources iifname "offshoot*" meta l4proto tcp ip saddr set HOP map @learnt \
+        fib saddr type local snat to ip saddr:PORTS
+    add rule ip offshoot sources iifname "offshoot*" meta l4proto tcp ip ttl set 0 delete @learnt { HOP : ip saddr }
+    add rule ip offshoot sources iifname "offshoot*" meta l4proto { tcp, udp } masquerade to :PORTS
     add rule ip offshoot sources iifname "offshoot*" masquerade
+    add rule ip offshoot lessons iifname "offshoot*" ip ttl 0 ip ttl set 64 add @learnt { HOP : ip saddr } drop
 "#;
 
 /// For an interface that doesn't forward. An answer has its sandbox's address again by now, and the machine sends a copy there.
@@ -41,6 +65,7 @@ const PASS_ANSWERS: &str = r#"ct direction reply ct status snat fib daddr oifnam
 /// Some servers trust a port below 1024 to be root's.
 const OWN_RULES: &str = r#"
     table inet offshoot {
+        PATIENCE
         chain input { type filter hook input priority filter; policy drop;
             iif lo accept
             ct state established,related accept
@@ -51,6 +76,7 @@ const OWN_RULES: &str = r#"
             meta nfproto ipv6 drop
             ip daddr { 0.0.0.0/8, 127.0.0.0/8, 224.0.0.0/3, CLOSED } reject
             meta l4proto { tcp, udp } ct state new th sport < 1024 reject
+            meta l4proto tcp ct state new ct timeout set "patient"
         }
     }
 "#;
@@ -74,7 +100,8 @@ pub(super) fn connect<T>(first: Pid, inside: impl FnOnce() -> io::Result<T>) -> 
 /// The interface's name is the lock on its addresses.
 fn make_pair(first: Pid) -> io::Result<u32> {
     for number in (0..PAIRS).map(|step| (std::process::id() + step) % PAIRS) {
-        let pair = format!("link add {PREFIX}{number} type veth peer name eth0 netns {first}");
+        let mtu = LARGEST_PACKET;
+        let pair = format!("link add {PREFIX}{number} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {first}");
         match run("ip", &["-batch", "-"], &pair) {
             Err(_) if fs::exists(format!("{SETTINGS}/{PREFIX}{number}"))? => {}
             made => return made.map(|_| number),
@@ -83,31 +110,59 @@ fn make_pair(first: Pid) -> io::Result<u32> {
     Err(io::Error::other("every address for sandboxes is taken"))
 }
 
-/// Answers may come in on any interface.
 fn forward_for(own_end: &str) -> io::Result<()> {
-    let rule = |name: &String| format!("add rule ip offshoot answers iifname \"{name}\" {PASS_ANSWERS}\n");
-    let answers = String::from_iter(closed_interfaces()?.iter().map(rule));
-    run("nft", &["-f", "-"], &[MACHINES_RULES, &answers].concat())?;
+    let fixed =
+        MACHINES_RULES.replace("PATIENCE", PATIENCE).replace("PORTS", PORTS).replace("HOP", "meta oif . rt ip nexthop");
+    run("nft", &["-f", "-"], &[fixed, source_rules()?, answer_rule()?.unwrap_or_default()].concat())?;
     fs::write(format!("{SETTINGS}/{own_end}/forwarding"), "1")
 }
 
-/// The machine's own, which don't forward.
-fn closed_interfaces() -> io::Result<Vec<String>> {
+/// Spares the second that learning takes. An address serves its network's next hops, or all if its interface has no network.
+fn source_rules() -> io::Result<String> {
+    let listing = run("ip", &["-j", "-4", "address", "show", "scope", "global", "primary"], "")?;
+    let (mut by_next_hop, mut by_interface) = (String::new(), String::new());
+    for interface in serde_json::from_slice::<Vec<serde_json::Value>>(&listing)? {
+        let Some(name) = interface["ifname"].as_str().filter(|name| is_machines_own(name)) else { continue };
+        let is_tunnel = interface["flags"].as_array().is_some_and(|flags| flags.contains(&"POINTOPOINT".into()));
+        let entries = interface["addr_info"].as_array().into_iter().flatten();
+        let addresses = entries.filter_map(|entry| entry["local"].as_str().zip(entry["prefixlen"].as_u64()));
+        for (index, (address, length)) in addresses.enumerate() {
+            let start = format!("add rule ip offshoot known_sources oifname \"{name}\" meta l4proto tcp");
+            let give = format!("ip saddr set {address} fib saddr . oif type local snat to {address}:{PORTS}");
+            by_next_hop += &format!("{start} rt ip nexthop {address}/{length} {give}\n");
+            if index == 0 && (is_tunnel || length == 32) {
+                by_interface += &format!("{start} {give}\n");
+            }
+        }
+    }
+    Ok(by_next_hop + &by_interface)
+}
+
+/// Answers may come in on any interface, and on one that is yet to be made. There is no rule if all of those forward.
+fn answer_rule() -> io::Result<Option<String>> {
     let names = fs::read_dir(SETTINGS)?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
-    let is_other = |name: &String| !matches!(&name[..], "all" | "default" | "lo") && !name.starts_with(PREFIX);
     let is_closed =
         |name: &String| fs::read_to_string(format!("{SETTINGS}/{name}/forwarding")).is_ok_and(|it| it.trim() == "0");
-    Ok(names.filter(is_other).filter(|name| !name.contains(['"', '*', '\\'])).filter(is_closed).collect())
+    let (closed, open): (Vec<_>, Vec<_>) =
+        names.filter(|name| name != "all" && is_machines_own(name)).partition(is_closed);
+    let open = String::from_iter(open.iter().map(|name| format!(", \"{name}\"")));
+    let others = format!("iifname != \"{PREFIX}*\" iifname != {{ \"lo\"{open} }}");
+    Ok((!closed.is_empty()).then(|| format!("add rule ip offshoot answers {others} {PASS_ANSWERS}\n")))
+}
+
+/// And has a name that a rule can hold.
+fn is_machines_own(interface: &str) -> bool {
+    interface != "lo" && !interface.starts_with(PREFIX) && !interface.contains(['"', '*', '\\'])
 }
 
 fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
     let closed =
         crate::cloud::METADATA_NETWORKS.map(|(network, mask)| format!("{network}/{}", mask.to_bits().count_ones()));
-    run("nft", &["-f", "-"], &OWN_RULES.replace("CLOSED", &closed.join(", ")))?;
+    run("nft", &["-f", "-"], &OWN_RULES.replace("PATIENCE", PATIENCE).replace("CLOSED", &closed.join(", ")))?;
     fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0")?;
     let setting = format!(
         "link set lo up\nlink set eth0 addrgenmode none\naddress add {address}/31 dev eth0\nlink set eth0 up\n\
-         route add default via {gateway}"
+         route add default via {gateway} mtu {USUAL_PACKET}"
     );
     run("ip", &["-batch", "-"], &setting).map(drop)
 }
@@ -116,7 +171,7 @@ fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
 pub fn check_firewall() -> io::Result<()> {
     let listing: serde_json::Value = serde_json::from_slice(&run("nft", &["-j", "list", "ruleset"], "")?)?;
     let all = |kind| listing["nftables"].as_array().into_iter().flatten().filter_map(move |entry| entry.get(kind));
-    let sends_answers = !closed_interfaces()?.is_empty();
+    let sends_answers = answer_rule()?.is_some();
     for chain in all("chain").filter(|it| it["policy"] == "drop") {
         let (packets, advice) = match chain["hook"].as_str() {
             Some("forward") => {
