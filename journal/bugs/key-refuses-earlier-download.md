@@ -1,7 +1,8 @@
 # key-refuses-earlier-download
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: After `submit --key k --upload . --download got`, a repeat without that `--download` is refused as "another upload". So is the very same command, if `submit` is 0.3.0's.
 
 - **Found by** a model, testing the fix of `key-takes-edit-for-download`.

@@ -1,7 +1,8 @@
 # key-refuses-other-checkout
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: A program has `cache_folders`, and its folder has no Git remote. The same `submit --key --upload` from an equal folder at another path, as on a second CI worker, is refused as "another request".
 
 - **Found by** a model, testing repeated submissions.

@@ -1,7 +1,8 @@
 # late-key-refuses-replaced-upload
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: A download has replaced an uploaded file, and the service has since dropped the upload, after 30 hours. The very same `submit --key` is then refused as "another upload". Without `--upload` it still gives the run.
 
 - **Found by** a model, fixing a related bug.

@@ -1,7 +1,8 @@
 # move-refuses-repeated-key
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: After a move to replicas, the very same `submit --key` is refused as "another request".
 
 - **Found by** a model.

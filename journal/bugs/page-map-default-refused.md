@@ -1,7 +1,8 @@
 # page-map-default-refused
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: For a map whose keys aren't text or whole numbers, the page's New run shows the default in a form that is refused as a parameter.
 
 - **Found by** a model, testing the fix of `page-changes-parameters`.

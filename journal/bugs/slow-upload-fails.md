@@ -1,7 +1,8 @@
 # slow-upload-fails
 
 Status: open
-Part: 3
+Class: C
+Group: 24
 Summary: An upload over a steady link of 256 kbit/s fails. Its parts share the link, and the service gives each 60 s, however its bytes flow. Needs python3.
 
 - **Found by** a model.
