@@ -63,11 +63,16 @@ fn a_later_run_gets_the_kept_files_and_every_change() {
 #[test]
 fn nothing_that_a_command_does_to_its_files_reaches_another() {
     let spoil = "cp -p 1/f10 ../tmp/was; chmod u+w 1/f10; cat 1/f11 > 1/f10; touch -r ../tmp/was 1/f10; chmod --reference ../tmp/was 1/f10";
+    let spoiling = format!("{SURVEY}; {spoil}; rm -f large");
     for (option, count) in [("files", 6), ("shared", 1)] {
         let folder = project();
+        let run = |script| folder.start_body(&shards(option, script, count, "pool(size: 1)"), SCRATCH);
         for _ in 0..2 {
-            let body = shards(option, &format!("{SURVEY}; {spoil}; rm -f large"), count, "pool(size: 1)");
-            assert_eq!(folder.start_body(&body, SCRATCH).succeeds().text(), in_app(&folder, SURVEY).repeat(count));
+            if option == "shared" {
+                assert!(run(&spoiling).ends("failed").stderr.contains("the shared file `1/f10` has been changed"));
+            }
+            let script = if option == "shared" { SURVEY } else { &spoiling };
+            assert_eq!(run(script).succeeds().text(), in_app(&folder, SURVEY).repeat(count));
         }
     }
 }

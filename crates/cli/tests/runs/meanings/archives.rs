@@ -108,6 +108,7 @@ fn hard_links_take_nothing_from_the_number_of_files_that_a_sort_notes() {
 }
 
 #[test]
+#[ignore = "needs `bsdtar` on PATH"]
 fn an_archived_acl_narrows_the_mode() {
     for packer in ["tar --acls", "tar --xattrs", "bsdtar --format=pax"] {
         let folder = made_by(&format!(
