@@ -11,5 +11,5 @@ Group: 4
 - **Fix.** All of a user's trees together take at most a quarter of the queues and half of the watches. That is cut into up to 64
   portions, each held as the name of an abstract socket, and a tree claims what it needs before its first watch.
 - **Left.** [unwatched-shared-files-are-read-again](unwatched-shared-files-are-read-again.md), and
-  [engines-apart-take-all-watches](engines-apart-take-all-watches.md).
+  [shared-files-still-take-watches](shared-files-still-take-watches.md).
 - **Test.** `checks/cases/shared-files-take-all-watches`.
