@@ -22,7 +22,7 @@ struct Change {
     is_used: fn(&Usage) -> bool,
 }
 
-/// `docs/upgrading.md` has the same list.
+/// `changelog/stored-runs.md` has the same list.
 const CHANGES: &[Change] = &[
     Change { since: V0_1, what: "scripts", is_used: |run| run.commands().any(|it| !it.scripts.is_empty()) },
     Change { since: V0_1, what: "streams of files", is_used: |run| run.program.graphs.iter().any(reads_files) },
