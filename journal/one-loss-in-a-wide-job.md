@@ -58,3 +58,4 @@ One trial each, on debug builds and a machine with a load of about 100. So the c
 8,000 builds of 100 or 300 kB at 64 MiB didn't get as far as their kill, before or after. From about 2,000 on the root is swamped by items that return their
 files, or short of memory, which are [finished-items-swamp-root](bugs/finished-items-swamp-root.md) and [saved-log-stalls-wide-link](bugs/saved-log-stalls-wide-link.md) by their
 profiles. A narrowed width used to hide part of that: with the log saved, no command now ended for over 30 s in two trials, where the old build crawled at 4 a second.
+That standstill was [starved-stream-moves-by-ticks](bugs/starved-stream-moves-by-ticks.md).

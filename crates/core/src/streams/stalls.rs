@@ -98,7 +98,10 @@ impl Streams {
         // Others may fill the memory, but a starved reader can always be fed through the stream's reserved share. So
         // can a later item go on, if no write will make room: otherwise it holds a sender that an earlier one may need.
         let urgent = stream.stall.starving || awaits_stretch || (stream.eager && self.spool.is_idle());
-        let reserved = urgent && stream.buffer.unsaved_bytes() <= self.limits.window_bytes_min;
+        // What can't spill may fill the memory for good, and all of the stream then passes through that share.
+        let is_fed_from_spare = stream.stall.starving && self.usage.memory < buffer + self.limits.page_bytes;
+        let share = if is_fed_from_spare { self.limits.page_bytes } else { self.limits.window_bytes_min };
+        let reserved = urgent && stream.buffer.unsaved_bytes() <= share;
         // What waits for an engine gains nothing by piling up in front of a busy disk.
         let piles_up = self.backlog.is_mostly_waiting && self.spool.is_saturated();
         let fits = (self.usage.memory < self.run_ahead_memory() && !piles_up) || reserved;
