@@ -14,4 +14,5 @@ Group: 9
   With it a debug build took 280 and 215 s. The root's peak was 61 MiB with 0.5.0, and up to 62 with it.
 - **Limit.** The root still takes twice the processor time of 0.5.0 here, on that debug build, and the packs then run singly, as they did, so no trial was run to its end. That is
   [finished-items-swamp-root](finished-items-swamp-root.md), which may also fill the memory beyond that page.
+  Among the packs none ended for up to 43 s with 40 of them (0.5.0: 28 s), and 72 s with 400.
 - **Test.** None. The simulator has no resident size, and a real trial takes minutes.
