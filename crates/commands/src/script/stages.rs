@@ -24,14 +24,18 @@ pub(super) const DRAIN: &str = "[[ $SHELLOPTS != *pipefail* ]] || { exec >&-; \
 const OWN_PROCESS: &str = "builtin set +eux; builtin unset IFS TMOUT; builtin trap - ERR DEBUG RETURN; ";
 
 /// Copies its input to descriptor 4, and exits if that ends. Like a pipe, it is deaf to signals. `cat` finds out that its
-/// reader has gone only by writing, and its writer may be silent for good, so the shell looks each second. Descriptor 3 ends
-/// when `cat` does. Before 4.4, bash can't wait for a substitution.
+/// reader has gone only by writing, and its writer may be silent for good, so the shell looks each second.
+///
+/// `wait` now and then loses a substitution's status. So descriptor 3 gives `cat`'s id, an empty line at its end, which a
+/// time-out may swallow, and its status. Before 4.0, `read` doesn't tell a time-out from an end.
 const COPY: &str = "_sh_deaf=(HUP INT QUIT USR1 USR2 ALRM TERM); builtin trap \"\" \"${_sh_deaf[@]}\"; \
     _sh_cat=/bin/cat; [[ -x $_sh_cat ]] || _sh_cat=$(command -pv cat || builtin echo cat); \
-    if ((BASH_VERSINFO * 100 + BASH_VERSINFO[1] < 404)); then command \"$_sh_cat\" >&4; else \
-    exec 3< <(builtin trap \"\" \"${_sh_deaf[@]}\"; exec \"$_sh_cat\" 3>&1 >&4); \
-    until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $!; done; \
-    builtin wait $!; fi 2>/dev/null && builtin exit; _sh_status=$?; exec >&4 4>&-; ";
+    if ((BASH_VERSINFO < 4)); then command \"$_sh_cat\" >&4; else \
+    exec 3< <(builtin trap \"\" \"${_sh_deaf[@]}\"; exec \"$_sh_cat\" <&0 >&4 & \
+    builtin echo $!; builtin wait $!; builtin printf \"\\n%d\\n\" $?); builtin read -u 3 _sh_pid; \
+    until builtin read -t 1 -u 3 _sh_status; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $_sh_pid; done; \
+    [[ $_sh_status ]] || builtin read -u 3 _sh_status; [[ $_sh_status = 0 ]]; fi 2>/dev/null && builtin exit; \
+    _sh_status=1; exec >&4 4>&-; ";
 
 /// Runs a printer, and keeps what it says. Its output goes by a descriptor that is free, since it may read any of the script's.
 const HEAR: &str = r#"_sh_fd=9; while [[ -e /dev/fd/$_sh_fd ]]; do ((++_sh_fd)); done; builtin eval '{ _sh_said=$("$@" 2>&1 '">&$_sh_fd $_sh_fd>&-); } $_sh_fd>&1""#;

@@ -478,3 +478,10 @@ fn a_printer_says_nothing_of_read_only_variables() {
 fn a_relay_calls_no_function_of_the_script() {
     assert_results(&[("exec() { echo \"run $*\"; \"$@\"; }; command() { :; }; echo a | sort", 0, "a")]);
 }
+
+/// Bash lost the status of about one substitution in some thousands, if that ended before it had been noted.
+#[test]
+fn a_relay_that_ends_at_once_never_fails() {
+    let many = "for n in {1..500}; do : | : | : | : | :; done";
+    assert_results(&[(&format!("for job in {{1..4}}; do {many} & done; wait; echo on"), 0, "on")]);
+}
