@@ -12,7 +12,8 @@ mixed two attempts. Nearly all lay where the code asked who had started a root, 
 | Refuse at the root's start, from the plans and the journal | Built, in `core/src/coordinator/copied_state.rs`. Nothing has run, so nothing has to be remembered between roots. |
 
 It asks if any unrepeatable command is unfinished and any unfinished sink reads what may vary. It doesn't follow the wires between the
-two, so it may ask needlessly. The names are for one root only, as all of `--again` are.
+two, so it may ask needlessly. The names are for one root only, as all of `--again` are. With one, `retain` leaves the original's files
+beside those of a shorter second attempt, which is why the manual says to remove them first.
 
 ## A group's turn
 

@@ -75,7 +75,8 @@ class Session:
     def finish(self) -> None:
         """Whatever follows the last fault's last root."""
         said = "".join(event.get("message") or "" for event in self.root.events[-1:])
-        if self.root.exit_code == 2 and "may have been saved since" in said and not self.history.rules.once:
+        may_ask = any(fault.kind == "older_state" for fault in self.history.faults) and not self.history.rules.once
+        if may_ask and self.root.exit_code == 2 and "may have been saved since" in said:
             names = re.findall(r"--again '([^']*)'", said)
             self._launch(["resume", self.history.state, *(f"--again={name}" for name in names)], False)
             self.await_root()

@@ -59,8 +59,8 @@ fn an_older_copy_of_the_state_prints_nothing_until_it_is_given_an_offset() {
                 cp -a state backup; known=$(wc -c < got)
                 touch 0 1; {{ offshoot resume state || true; }} | cat >> got
                 {restore}; touch 2
-                offshoot resume state 2> said || echo $?
-                offshoot resume state --stdout-offset $(wc -c < got) || echo $?
+                offshoot resume state --again stdout 2> said || echo $?
+                offshoot resume state --stdout-offset $(wc -c < got) --again stdout || echo $?
                 head -c $known got; offshoot resume state --stdout-offset $known --again stdout --lease 1s"#
             );
             assert_eq!(shell(&folder, &script), "2\n2\n0\n1\n2", "{restore}, {backed_up}");

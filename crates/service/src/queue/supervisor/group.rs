@@ -7,7 +7,7 @@
 use super::Supervisor;
 use crate::queue::groups::{self, with_note};
 use crate::queue::rows::Row;
-use crate::queue::{GLANCE_TIME_MAX, Queue, persist, restores};
+use crate::queue::{GLANCE_TIME_MAX, Queue, persist, rehoming, restores};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::Request;
 use offshoot_custody::{BY_HAND, Driver};
@@ -96,16 +96,21 @@ async fn outlast(queue: &Queue, id: &str, supersedes: bool) {
     let local = || queue.folder(id).local_state.to_string_lossy().into();
     let unknown = || queue.options.state.as_ref().map_or_else(local, |prefix| format!("{prefix}/{id}"));
     let state = &persist(|| queue.row_if_any(id)).await.map_or_else(unknown, |row| row.run.state);
+    if rehoming::is_in_former_store(&queue.options, state) && !can_be_read(state).await {
+        return log!("run {id} isn't waited for, since the store that had its state can't be read: `{state}`");
+    }
     let request = || if supersedes { Request::CancelMain } else { Request::Status };
     let ask = || reports::ask_root(queue.folder(id), state.into(), request());
-    while ask().await.is_some() {
+    // A local root can't be fenced, so one that is paused keeps the turn.
+    let is_alive =
+        |state: &str| Ok(!reports::is_url(state) && offshoot_engine::is_live(state.as_ref()).unwrap_or(false));
+    while ask().await.is_some() || on_state(state, is_alive).await {
         sleep(ASK_PERIOD).await;
     }
     if !is_held(queue, id, state).await {
         return;
     }
     let Some((lease, grace)) = on_state(state, lease_and_grace).await else { return };
-    // A local root that doesn't answer is dead.
     if reports::is_url(state) {
         let look = |state: &str| sign_of_work(state.as_ref()).map_err(Error::cannot("look for a run's last root"));
         let (mut heard, mut sign) = (Instant::now(), None);
@@ -122,6 +127,11 @@ async fn outlast(queue: &Queue, id: &str, supersedes: bool) {
         on_state(state, fence).await;
     }
     sleep(lease + grace).await;
+}
+
+async fn can_be_read(state: &str) -> bool {
+    let state = state.to_owned();
+    blocking(move || Ok(Term::last(&state).is_ok())).await.unwrap_or(false)
 }
 
 /// Whether the state's last root has neither said that it has ended, nor been seen out by this queue.
