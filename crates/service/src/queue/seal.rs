@@ -158,10 +158,11 @@ fn files_in(data: &Path, folder: &str) -> impl Iterator<Item = PathBuf> + use<> 
     data.join(folder).read_dir().into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-/// Or else release 0.4.0 would take its last database for the original, if that were put back.
+/// Or else release 0.4.0 would take its last database for the original, if that were put back. It believes only a file
+/// that was born after its run was queued, so each is made anew.
 fn outdate_those_of_runs(data: &Path) -> io::Result<()> {
     let mut valid = files_in(data, RUNS_FOLDER).filter(|file| fs::read(file).is_ok_and(|it| it != OUTDATED.as_bytes()));
-    valid.try_for_each(|file| fs::write(&file, OUTDATED).and_then(|()| File::open(file)?.sync_all()))
+    valid.try_for_each(|file| offshoot_os::replace_private_file(&file, OUTDATED.as_bytes()))
 }
 
 /// Earlier seals stay, since the database may yet fail to take this one. Gives its identity.
