@@ -187,8 +187,14 @@ fn a_run_that_has_expired_since_its_backup_gives_no_empty_output() {
 fn a_replica_keeps_a_moved_run_that_has_written_beside_its_folder_on_another() {
     with_shared(|shared| {
         let mut first = Service::new(&[]);
-        first.write("p.flow", r#"treatment main() { bytes("only") | write("../out") }"#);
-        let id = first.command(&["submit", "p.flow", "--upload=p.flow"], 0).0.trim().to_owned();
+        let program = r#"treatment main(at: String) {
+            let path = sh('''until [ -s "$AT" ]; do sleep 0.05; done; cat "$AT"''', env: { AT: at }) | text()
+            bytes("only") | write(path)
+        }"#;
+        first.write("p.flow", program);
+        let at = format!("at={}", first.path("where").display());
+        let id = first.command(&["submit", "p.flow", &at, "--upload=p.flow"], 0).0.trim().to_owned();
+        first.write("where", &first.run_path(&id, "out").display().to_string());
         first.expect(&id, "succeeded");
         first.kill();
         shared.start(&mut first, &[]);
