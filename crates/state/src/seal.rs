@@ -25,7 +25,7 @@ pub struct Seal {
     /// It rises with each new one.
     number: u64,
     identity: u64,
-    /// The number of the one before, whose root may have died before it removed that.
+    /// The number of the one before, whose root may have died before it removed that. It is its own once its run has succeeded.
     replaces: Option<u64>,
 }
 
@@ -43,6 +43,11 @@ impl Seal {
 
     fn is_broken(self) -> bool {
         self.identity == MISSING.identity
+    }
+
+    /// Its run has succeeded, so its absence says nothing of a copy.
+    pub fn is_retired(self) -> bool {
+        self.replaces == Some(self.number)
     }
 
     pub fn remove_replaced(self, folder: &Folder) -> Result<()> {
@@ -133,6 +138,12 @@ pub fn is_a_copy_at(url: &Path, seal: Option<Seal>) -> Result<bool> {
 fn born_ns(file: &Metadata) -> i64 {
     let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).filter(|it| !it.is_zero());
     born.map_or(file_identity(file).changed_ns, |born| born.as_nanos() as i64)
+}
+
+/// Must be synced before [`discard`], since the root may die between that and the run's outcome.
+pub fn retire(root: &Root) -> Result<()> {
+    let Some(seal) = *root.seal.lock() else { return Ok(()) };
+    root.journal.append(&Entry::Sealed(Seal { replaces: Some(seal.number), ..seal }))
 }
 
 /// For a run that has succeeded. A local one goes with the state's data.

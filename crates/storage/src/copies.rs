@@ -24,9 +24,9 @@ impl Store {
         seal.remove_replaced(&root.folder).map(|()| false)
     }
 
-    /// Whether the journal names one. Ask before [`Self::is_a_copy`].
+    /// Whether the journal names one that should still be there. Ask before [`Self::is_a_copy`].
     pub fn has_seal(&self) -> Result<bool> {
-        Ok(self.root()?.seal.lock().is_some())
+        Ok(self.root()?.seal.lock().is_some_and(|seal| !seal.is_retired()))
     }
 
     /// For a note beside the journal, which a restore of that may leave in place. Such a note then has a mark above

@@ -334,7 +334,11 @@ impl Store {
             let notice = format!("can't remove what the run has staged: {}", Error::from(fault.clone()));
             (root.observer)(OutputEvent::Notice(notice));
         };
-        let record = || Sinks::disown_abandoned(root).and_then(|()| root.journal.sync());
+        let record = || {
+            Sinks::disown_abandoned(root)?;
+            offshoot_state::seal::retire(root)?;
+            root.journal.sync()
+        };
         let is_final = succeeded && verdict.is_ok() && record().inspect_err(keep).is_ok();
         Sinks::close(root, is_final);
         if is_final {
