@@ -7,4 +7,4 @@ Summary: History says that a test passed, and is flaky, if another run has as ma
 
 - **Found by** a model, on 0.5.0.
 - **More** is in [views-across-runs](../views-across-runs.md).
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/flaky-pass-guessed-from-counts`, which is expected to fail.

@@ -6,4 +6,4 @@ Group: 14
 Summary: History misses flaky tests in runs with over 256 reports, and calls tests flaky that differed only by parameters or items.
 
 - **Found by** a model, on 0.5.0.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/page-misses-and-invents-flaky-tests`, which is expected to fail.

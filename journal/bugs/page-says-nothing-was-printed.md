@@ -6,4 +6,4 @@ Group: 14
 Summary: The page says "Nothing was printed" of a command with `check: false` whose `stdout` went to another step.
 
 - **Found by** a model, on 0.5.0.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/page-says-nothing-was-printed`, which is expected to fail. It reads the log from the API, so a fix in the page alone needs another test.
