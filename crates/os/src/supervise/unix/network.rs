@@ -125,11 +125,12 @@ fn source_rules() -> io::Result<String> {
         let Some(name) = interface["ifname"].as_str().filter(|name| is_machines_own(name)) else { continue };
         let is_tunnel = interface["flags"].as_array().is_some_and(|flags| flags.contains(&"POINTOPOINT".into()));
         let entries = interface["addr_info"].as_array().into_iter().flatten();
-        let addresses = entries.filter_map(|entry| entry["local"].as_str().zip(entry["prefixlen"].as_u64()));
-        for (index, (address, length)) in addresses.enumerate() {
+        let addresses =
+            entries.filter_map(|it| Some((it["local"].as_str()?, it["address"].as_str(), it["prefixlen"].as_u64()?)));
+        for (index, (address, peer, length)) in addresses.enumerate() {
             let start = format!("add rule ip offshoot known_sources oifname \"{name}\" meta l4proto tcp");
             let give = format!("ip saddr set {address} fib saddr . oif type local snat to {address}:{PORTS}");
-            by_next_hop += &format!("{start} rt ip nexthop {address}/{length} {give}\n");
+            by_next_hop += &format!("{start} rt ip nexthop {}/{length} {give}\n", peer.unwrap_or(address));
             if index == 0 && (is_tunnel || length == 32) {
                 by_interface += &format!("{start} {give}\n");
             }
