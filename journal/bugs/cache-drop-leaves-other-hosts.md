@@ -3,7 +3,7 @@
 Status: open
 Class: A
 Group: 15
-Summary: After `cache drop`, other hosts keep their copies of the dropped content until they next use that cache.
+Summary: After `cache drop`, other hosts keep their copies of the dropped content until they next use that cache. Start a run on that host, or wipe its scratch folder.
 
 - **How it showed.** After `cache drop`, other hosts keep their copies of the dropped content until their own limits remove them.
 - **Why it stays.** `drop` has no way to a host, and a host may be off. Registries and CDNs purge on contact or by age too.

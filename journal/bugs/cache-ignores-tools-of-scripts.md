@@ -3,7 +3,7 @@
 Status: open
 Class: A
 Group: 15
-Summary: A cached command with no image hits after a tool that its script starts has changed, or one of a host other than the root's.
+Summary: A cached command with no image hits after a tool that its script starts has changed, or one of a host other than the root's. Use an `image`, or put their versions in `env`.
 
 - **How it showed.** A cached command hits after a tool that its script starts has changed, or any tool or passed variable of a host
   other than the root's.

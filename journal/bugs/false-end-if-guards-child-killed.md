@@ -3,7 +3,7 @@
 Status: open
 Class: A
 Group: 4
-Summary: If an engine, its guard and its sweeper get SIGKILL together, a program that has left its command's process group, as under `timeout`, may take half of its input for the whole.
+Summary: If an engine, its guard and its sweeper get SIGKILL together, a program that has left its command's process group, as under `timeout`, may take half of its input for the whole. Give it `files`, which are whole before it starts.
 
 - **Found by** a model.
 - **How it showed.** An engine, its guard and the sweeper are killed together. A program under `timeout` sees a clean end of

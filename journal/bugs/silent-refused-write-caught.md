@@ -3,7 +3,7 @@
 Status: open
 Class: A
 Group: 20
-Summary: A command that reserves more room than the scratch disk has, in one request, fails in a way that `try` takes for its own fault.
+Summary: A command that reserves more room than the scratch disk has, in one request, fails in a way that `try` takes for its own fault. Ask for `disk`, which reserves the room.
 
 - **Found by** a model, as what remains of [large-refused-write-caught](large-refused-write-caught.md).
 - **How it showed.** A command reserves more room than the scratch disk has, in one request. `try` takes that for its own

@@ -3,7 +3,7 @@
 Status: open
 Class: A
 Group: 4
-Summary: A command that gets SIGTERM by its own process id, and answers by exiting with 0, has its cut output saved and cached.
+Summary: A command that gets SIGTERM by its own process id, and answers by exiting with 0, has its cut output saved and cached. Cancel the run, or signal its engine or agent.
 
 - **Found by** a model.
 - **How it showed.** As what remains after the fix of [shutdown-exit-zero-is-result](shutdown-exit-zero-is-result.md).
