@@ -9,3 +9,4 @@ Summary: With replicas, only the one on whose machine a root ran lists and gives
   A single service gave all 95, whole.
 - **Cause.** They are kept in the root's local state, which isn't sent to the bucket.
 - **Way round.** Save what people must be able to fetch with `try` and `write_files`.
+- **Test.** `checks/open-bugs/tests/artifacts-stay-on-one-replica`, which is expected to fail. It covers a second replica.

@@ -12,3 +12,4 @@ Summary: After `cache drop`, other hosts keep their copies of the dropped conten
 - **Test.** `another_host_removes_its_copies_when_it_next_uses_the_cache_after_a_drop`, in
   `crates/cli/tests/runs/contract/cache_versions.rs`.
 - **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.
+- **Test of the bug.** `checks/open-bugs/tests/cache-drop-leaves-other-hosts`, which is expected to fail.

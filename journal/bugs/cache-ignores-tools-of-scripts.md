@@ -11,3 +11,4 @@ Summary: A cached command with no image hits after a tool that its script starts
   `PATH` would lose most hits, and still miss libraries. Bazel has the same gap, and Nix closes it with a sandbox.
 - **What is offered.** An `image`, whose digest is in the key. So is the file that `exec` starts on the root's machine, and a version in `env`.
 - **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.
+- **Test.** `checks/open-bugs/tests/cache-ignores-tools-of-scripts`, which is expected to fail. It covers a script's tool, and no other host.

@@ -8,4 +8,4 @@ Summary: After a restore of a service without a bucket, a group waits for the lo
 - **Found by** a model.
 - **Cause.** The backup knows nothing of that run, and its root has gone.
 - **A fix to try.** Have the orchestrator confirm that the team's engines from before the restore are quiet.
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/forgotten-lease-outlasts-restore`, which is expected to fail.

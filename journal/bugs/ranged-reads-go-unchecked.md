@@ -7,4 +7,4 @@ Summary: `chunks`, `mounted` and most multipart objects are read with no checksu
 
 - **Found by** a model, on 0.5.0.
 - **More** is in [rule-stores](../rule-stores.md).
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/ranged-reads-go-unchecked`, which is expected to fail. It covers `chunks`.

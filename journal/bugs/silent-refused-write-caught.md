@@ -14,3 +14,4 @@ Summary: A command that reserves more room than the scratch disk has, in one req
 - **Why it stays.** The kernel keeps no record of a refused write, and the words of a log are no evidence: see [log-text-ends-run](log-text-ends-run.md).
 - **Offered.** `disk`, which reserves the room.
 - **Opened again** by a model that reviewed the limits: no fix had been shown to be impossible.
+- **Test.** `checks/open-bugs/tests/silent-refused-write-caught`, which is expected to fail.

@@ -7,4 +7,4 @@ Summary: Engine time after a root's death, or under a `resume` by hand, is count
 
 - **Found by** a model, on 0.5.0.
 - **More** is in [rule-page](../rule-page.md).
-- **Test.** None yet.
+- **Test.** `checks/open-bugs/tests/usage-drops-unseen-time`, which is expected to fail. It covers a `resume` by hand.
