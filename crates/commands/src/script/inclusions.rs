@@ -100,7 +100,9 @@ fn code_for(words: &[&[u8]], rules: &mut Rules) -> Option<Vec<u8>> {
         [b"trap", b"--", text, signals @ ..] | [b"trap", text, signals @ ..] => {
             let new = if_changed(text);
             let is_code = !signals.is_empty() && !text.starts_with(b"-") && !text.iter().all(u8::is_ascii_digit);
-            if is_code && rules.names_statuses {
+            // Under `set -T`, the replay's own stages would run such a trap, without end.
+            let is_inherited = signals.iter().any(|it| it.eq_ignore_ascii_case(b"DEBUG"));
+            if is_code && rules.names_statuses && !is_inherited {
                 let (table, replay) = stages::restating_in_trap();
                 let new = [b"builtin eval ", replay.as_bytes(), &quoted(new.as_deref().unwrap_or(text))].concat();
                 let words = all_quoted(&[&[b"trap", &new[..]], signals].concat());

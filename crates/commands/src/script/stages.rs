@@ -32,9 +32,9 @@ const COPY: &str = "_sh_deaf=(HUP INT QUIT USR1 USR2 ALRM TERM); builtin trap \"
     _sh_cat=/bin/cat; [[ -x $_sh_cat ]] || _sh_cat=$(command -pv cat || builtin echo cat); \
     if ((BASH_VERSINFO < 4)); then command \"$_sh_cat\" >&4; else \
     exec 3< <(builtin trap \"\" \"${_sh_deaf[@]}\"; exec \"$_sh_cat\" <&0 >&4 & \
-    builtin echo $!; builtin wait $!; builtin printf \"\\n%d\\n\" $?); builtin read -u 3 _sh_pid; \
-    until builtin read -t 1 -u 3 _sh_status; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 $_sh_pid; done; \
-    [[ $_sh_status ]] || builtin read -u 3 _sh_status; [[ $_sh_status = 0 ]]; fi 2>/dev/null && builtin exit; \
+    builtin echo $!; builtin wait $!; builtin printf \"\\n%d\\n\" $?); builtin read -u 3; _sh_pid=$REPLY; \
+    until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 \"$_sh_pid\"; done; \
+    [[ $REPLY ]] || builtin read -u 3; [[ $REPLY = 0 ]]; fi 2>/dev/null && builtin exit; \
     _sh_status=1; exec >&4 4>&-; ";
 
 /// Runs a printer, and keeps what it says. Its output goes by a descriptor that is free, since it may read any of the script's.
@@ -129,10 +129,10 @@ fn drain(complaint: Option<&str>) -> String {
 
 /// One stage, which does the rest once its reader has gone. If its copy has failed, so does the script. Another kind of shell
 /// may have been sent its function, and only copies. The trace may go to any descriptor, so it is turned off first.
-/// Before 5.1, POSIX mode has no `<(...)`.
+/// Before 5.1, POSIX mode has no `<(...)`. Under a low `ulimit -n`, that would get descriptor 3 if it were free.
 fn relay(rest: &str) -> String {
     let code = format!(
-        "exec 4>&1 >/dev/null; {COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
+        "exec 3</dev/null 4>&1 >/dev/null; {COPY}{HAS_NO_READER} || {{ builtin echo the relay of a pipeline has failed >&2; {NOTE}{SIGNAL}\
          builtin exit $_sh_status; }}; {rest}builtin exit 0"
     );
     format!(

@@ -366,3 +366,10 @@ fn added_words_make_no_script_too_long_to_start() {
     assert_eq!(run(&script, "echo $BASH_SOURCE | cat", "succeeded").text(), "0 bash 154 1\n./lib\n");
     assert_eq!(run(&format!("{start}exec {UNPACK}"), "", "failed").outcome["exit_code"], 3);
 }
+
+#[test]
+fn a_debug_trap_that_subshells_inherit_does_not_run_itself() {
+    let trap = "set -T; trap '((BASH_SUBSHELL < 5)) || { touch deep; exit; }' DEBUG";
+    let script = format!("{trap}; env seq 0 | sort | cat; env seq 0 | sort; echo ${{PIPESTATUS[*]}}; [ ! -e deep ]");
+    assert_eq!(run(&script, "", "succeeded").text(), "0 0\n");
+}
