@@ -32,7 +32,7 @@ const COPY: &str = "_sh_deaf=(HUP INT QUIT USR1 USR2 ALRM TERM); builtin trap \"
     _sh_cat=/bin/cat; [[ -x $_sh_cat ]] || _sh_cat=$(command -pv cat || builtin echo cat); \
     if ((BASH_VERSINFO < 4)); then command \"$_sh_cat\" >&4; else \
     exec 3< <(builtin trap \"\" \"${_sh_deaf[@]}\"; exec \"$_sh_cat\" <&0 >&4 & \
-    builtin echo $!; builtin wait $!; builtin printf \"\\n%d\\n\" $?); builtin read -u 3; _sh_pid=$REPLY; \
+    builtin echo \"$!\"; builtin wait \"$!\"; builtin printf \"\\n%d\\n\" \"$?\"); builtin read -u 3; _sh_pid=$REPLY; \
     until builtin read -t 1 -u 3; (($? < 129)); do ! builtin read -t 0 <&4 || builtin kill -9 \"$_sh_pid\"; done; \
     [[ $REPLY ]] || builtin read -u 3; [[ $REPLY = 0 ]]; fi 2>/dev/null && builtin exit; \
     _sh_status=1; exec >&4 4>&-; ";

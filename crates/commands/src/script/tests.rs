@@ -418,7 +418,7 @@ fn added_words_leave_no_mark_on_the_shell() {
         "sleep 60 & wc -l < <(jobs -p); x=$(jobs -p)$(:); [ $x = $! ]; kill $!",
         "f() { echo a | cat; seq 2 | wc -l; echo \"$(echo b; echo c)\"; }; sh -ec \"$(declare -f f); f\"",
         "ulimit -n 16; echo a > f; cat f | sort | cat",
-        "readonly IFS=0; echo a | sort | cat",
+        "readonly IFS=0123456789; echo a | sort | cat",
     ] {
         let (ours, plain) = (run(script), bash(["-eo", "pipefail", "-c", script].map(String::from)));
         assert!(!plain.stdout.is_empty(), "{script}");
