@@ -62,17 +62,29 @@ impl Accounts {
     }
 
     /// As [`Self::start`], for an attempt whose cgroup is known to stand.
-    pub fn start_in_own<T>(&mut self, tag: u64, start: impl FnOnce(&Cgroup) -> io::Result<T>) -> io::Result<T> {
+    pub fn start_in_own<T>(&mut self, tag: u64, start: impl FnOnce(&mut Cgroup) -> io::Result<T>) -> io::Result<T> {
         let open = self.open.get_mut(&tag).expect("it has a cgroup");
-        start(&open.cgroup).inspect(|_| open.commands += 1)
+        start(&mut open.cgroup).inspect(|_| open.commands += 1)
     }
 
     pub fn note_brief(&mut self, tag: u64) {
         self.open.entry(tag).and_modify(|open| open.is_brief = true);
     }
 
-    pub fn note_signal(&mut self, tag: u64) {
-        self.open.entry(tag).and_modify(|open| open.was_signalled = true);
+    /// Whether its witness has been asked to stop, now or earlier.
+    pub fn ask_witness(&mut self, tag: u64) -> bool {
+        self.open.entry(tag).and_modify(|open| open.was_signalled = open.was_signalled || open.cgroup.was_signalled());
+        self.was_signalled(tag)
+    }
+
+    /// Lets go of the witnesses that no attempt has needed for a while by then.
+    pub fn tend_allotments(&mut self, time: Duration) {
+        self.allotments.values_mut().for_each(|allotment| allotment.tend(time));
+    }
+
+    /// When that is next due.
+    pub fn chore_due(&self) -> Option<Duration> {
+        self.allotments.values().filter_map(Allotment::chore_due).min()
     }
 
     pub fn was_signalled(&self, tag: u64) -> bool {
@@ -106,7 +118,7 @@ impl Accounts {
     }
 
     /// Starts one of the attempt's commands. [`Self::note_end`] must follow if it succeeds.
-    pub fn start<T>(&mut self, account: Account, start: impl FnOnce(&Cgroup) -> io::Result<T>) -> io::Result<T> {
+    pub fn start<T>(&mut self, account: Account, start: impl FnOnce(&mut Cgroup) -> io::Result<T>) -> io::Result<T> {
         let Account { tag, limits } = account;
         let memory = limits.memory.map(|bytes| bytes.max(MEMORY_BYTES_MIN));
         let allotment = match self.allotments.entry(limits) {
@@ -143,6 +155,10 @@ impl Accounts {
         self.open.get(&tag).map(|open| &open.cgroup)
     }
 
+    pub fn cgroup_mut(&mut self, tag: u64) -> Option<&mut Cgroup> {
+        self.open.get_mut(&tag).map(|open| &mut open.cgroup)
+    }
+
     /// Even if it is frozen.
     pub fn kill(&mut self, tag: u64) {
         if let Some(open) = self.open.get_mut(&tag) {
@@ -176,14 +192,14 @@ impl Accounts {
     pub fn close(&mut self, tag: u64) {
         match self.open.get_mut(&tag) {
             Some(open) if open.commands > 0 => open.is_closed = true,
-            _ => {
-                if let Some(Open { cgroup, limits, is_brief, has_failed: false, breach: None, .. }) =
-                    self.open.remove(&tag)
-                {
+            _ => match self.open.remove(&tag) {
+                Some(Open { cgroup, limits, is_brief, has_failed: false, breach: None, .. }) => {
                     self.recycle(limits, cgroup);
                     self.standbys_due.extend(is_brief.then_some(limits));
                 }
-            }
+                Some(open) => self.allotments.get_mut(&open.limits).expect("it gave the cgroup").retire(open.cgroup),
+                None => {}
+            },
         }
     }
 }

@@ -168,6 +168,7 @@ impl Server {
         self.sweep();
         self.report_late_starts();
         self.accounts.tend_standbys(&mut self.trees, now());
+        self.accounts.tend_allotments(now());
         let is_frozen = |command: &Running| self.wards.frost(command.account) == Frost::Frozen;
         if let Some(question) = self.hold_question.take_if(|_| self.commands.values().all(is_frozen)) {
             self.report(question, Report::Still);
@@ -253,7 +254,8 @@ impl Server {
         });
         let briefs = self.commands.values().filter_map(|command| Some(command.brief_until?.saturating_sub(now)));
         let has_chores = !self.postponed.is_empty() || self.accounts.has_standbys();
-        waits.chain(briefs).chain(has_chores.then_some(SWEEP_PERIOD)).min()
+        let idle_witness = self.accounts.chore_due().map(|due| due.saturating_sub(now));
+        waits.chain(briefs).chain(idle_witness).chain(has_chores.then_some(SWEEP_PERIOD)).min()
     }
 
     /// A drain signals only the engine. So a signal to the guard is a shutdown or the like, which may have reached the
@@ -268,9 +270,10 @@ impl Server {
 
     /// The same for a shutdown that has reached a command's cgroup, and not yet the guard's.
     fn heed_witness(&mut self, tag: u64) {
-        if let Some(command) = self.commands.get_mut(&tag).filter(|it| !it.lost && self.trees.was_signalled(tag)) {
+        if let Some(command) =
+            self.commands.get_mut(&tag).filter(|it| !it.lost && self.accounts.ask_witness(it.account))
+        {
             command.lost = true;
-            self.accounts.note_signal(command.account);
             self.starts_from = now() + SHUTDOWN_SPREAD;
         }
     }
@@ -433,10 +436,10 @@ impl Server {
         let (now, mut late) = (now(), Vec::new());
         for (&tag, command) in &mut self.commands {
             if command.brief_until.is_some_and(|until| until <= now) || command.is_ending() {
-                // A witness costs about as much as a brief command does, so such a one gets it late.
+                // A witness costs about as much as a brief command does, so such a one gets a new one late.
                 if command.brief_until.take().is_some()
                     && !command.is_ending()
-                    && let Some(cgroup) = self.accounts.cgroup(command.account)
+                    && let Some(cgroup) = self.accounts.cgroup_mut(command.account)
                 {
                     self.trees.add_witness(tag, cgroup);
                 }
@@ -483,10 +486,7 @@ impl Server {
         self.trees.survey();
         self.judge_leftovers(now);
         let ending: Vec<_> = self.commands.iter().filter_map(|(&tag, command)| Some((tag, command.kill_at?))).collect();
-        for &(tag, _) in &ending {
-            self.heed_witness(tag);
-            self.trees.dismiss_witness(tag);
-        }
+        ending.iter().for_each(|&(tag, _)| self.heed_witness(tag));
         // A process that has shed its tag could be any command's, so it goes with the last.
         let all_due = ending.len() == self.commands.len() && ending.iter().all(|&(_, kill_at)| kill_at <= now);
         let strays_remain = all_due && self.trees.kill_strays();
@@ -494,7 +494,7 @@ impl Server {
         for (tag, kill_at) in ending {
             let gone = self.trees.is_gone(tag);
             let command = self.commands.get_mut(&tag).expect("it is ending");
-            let strays_remain = strays_remain || occupied.contains(&command.account) || self.trees.has_witness(tag);
+            let strays_remain = strays_remain || occupied.contains(&command.account);
             if !command.unsignalled.is_empty() && kill_at.saturating_sub(now) < command.grace / 2 {
                 let idle =
                     command.unsignalled.take_idle(&self.trees.survivors(tag, &command.pipes).unwrap_or_default());
@@ -612,6 +612,7 @@ impl Server {
             std::thread::sleep(LAST_SWEEP_PERIOD);
             self.accounts.end_standbys(Duration::MAX);
         }
+        self.accounts.tend_allotments(Duration::MAX);
         self.trees.reap();
         self.trees.survey();
         self.trees.kill_strays();

@@ -15,4 +15,5 @@ mod support;
 mod timeouts;
 mod vetting;
 mod wholeness;
+mod witnesses;
 mod workers;

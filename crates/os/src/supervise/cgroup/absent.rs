@@ -66,6 +66,14 @@ impl Allotment {
     }
 
     pub fn recycle(&mut self, _cgroup: Cgroup) {}
+
+    pub fn retire(&mut self, _cgroup: Cgroup) {}
+
+    pub fn tend(&mut self, _now: Duration) {}
+
+    pub fn chore_due(&self) -> Option<Duration> {
+        None
+    }
 }
 
 impl Cgroup {
@@ -108,9 +116,8 @@ impl Cgroup {
         None
     }
 
-    #[cfg(unix)]
-    pub(in crate::supervise) fn start_witness(&self) -> Option<rustix::process::Pid> {
-        None
+    pub fn was_signalled(&self) -> bool {
+        false
     }
 
     pub fn refusal(&self, _allotment: &mut Allotment) -> Option<Refusal> {
@@ -150,8 +157,18 @@ impl Cgroup {
 }
 
 #[cfg(unix)]
-pub fn has_witnessed_stop(_witness: rustix::process::Pid) -> bool {
-    false
+#[derive(Default)]
+pub struct Witnesses {}
+
+#[cfg(unix)]
+impl Witnesses {
+    pub fn add_to(&mut self, _: &mut Cgroup) {}
+
+    pub fn has(&self, _: rustix::process::Pid) -> bool {
+        false
+    }
+
+    pub fn note_reaped(&mut self, _: rustix::process::Pid) {}
 }
 
 pub fn may_freeze_commands() -> bool {

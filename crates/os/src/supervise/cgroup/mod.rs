@@ -16,7 +16,7 @@ use linux as system;
 pub(super) use linux::remove_cgroups_of;
 pub use system::{Allotment, Cgroup, may_freeze_commands, own_cores, prepare_cgroups, remove_abandoned_cgroups};
 #[cfg(unix)]
-pub(super) use system::{Birth, Spawners, WaitingChild, has_witnessed_stop};
+pub(super) use system::{Birth, Spawners, WaitingChild, Witnesses};
 
 /// What the kernel has refused an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

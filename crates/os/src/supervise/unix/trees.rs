@@ -4,7 +4,7 @@
 //! and on Linux afterwards too, because this process adopts it.
 
 use super::{kernel, line};
-use crate::supervise::cgroup::{Birth, Spawners, WaitingChild, has_witnessed_stop};
+use crate::supervise::cgroup::{Birth, Spawners, WaitingChild, Witnesses};
 use crate::supervise::container::spawn_inside;
 use crate::supervise::{Cgroup, Entrance, StandardEnds, Starting, Survivor, start_in_namespace};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -28,9 +28,7 @@ pub struct ProcessTrees {
     /// The sandboxes' first processes whose children that survey could not list.
     restless: Vec<Pid>,
     sweeper: Option<Pid>,
-    /// Those that are yet to be reaped, by their trees' tags, and the other way round.
-    witnesses: HashMap<u64, Pid>,
-    tags_by_witness: HashMap<Pid, u64>,
+    witnesses: Witnesses,
     spawners: Spawners,
     unborn: Vec<Unborn>,
     orphanage: kernel::Orphanage,
@@ -97,8 +95,7 @@ impl ProcessTrees {
             adopted,
             restless: Vec::new(),
             sweeper: None,
-            witnesses: HashMap::new(),
-            tags_by_witness: HashMap::new(),
+            witnesses: Witnesses::default(),
             spawners,
             unborn,
             orphanage: kernel::Orphanage::open()?,
@@ -146,27 +143,10 @@ impl ProcessTrees {
         self.sweeper = self.sweeper.or_else(|| kernel::start_sweeper(tag & !low_half..=tag | low_half));
     }
 
-    /// Puts an idle process in the cgroup, where the system can. It is no part of the tree, and is best started before that.
-    pub fn add_witness(&mut self, tag: u64, cgroup: &Cgroup) {
+    /// Sees to it that the cgroup has an idle process, where the system can. That is no part of the tree, and is best there first.
+    pub fn add_witness(&mut self, tag: u64, cgroup: &mut Cgroup) {
         self.start_sweeper(tag);
-        if let Some(witness) = cgroup.start_witness() {
-            self.witnesses.insert(tag, witness);
-            self.tags_by_witness.insert(witness, tag);
-        }
-    }
-
-    /// Whether a stranger has asked its witness to stop, and so most likely all of its cgroup.
-    pub fn was_signalled(&self, tag: u64) -> bool {
-        self.witnesses.get(&tag).is_some_and(|&witness| has_witnessed_stop(witness))
-    }
-
-    pub fn dismiss_witness(&mut self, tag: u64) {
-        _ = self.witnesses.get(&tag).map(|&witness| process::kill_process(witness, Signal::KILL));
-    }
-
-    /// One that is dismissed takes a moment to leave its cgroup.
-    pub fn has_witness(&self, tag: u64) -> bool {
-        self.witnesses.contains_key(&tag)
+        self.witnesses.add_to(cgroup);
     }
 
     /// `None` where the system can't, or is short of something.
@@ -217,7 +197,7 @@ impl ProcessTrees {
         while is_due && let Some((pid, status, is_killed)) = kernel::reap_one() {
             self.note_births(None);
             self.sweeper.take_if(|sweeper| *sweeper == pid);
-            self.tags_by_witness.remove(&pid).and_then(|tag| self.witnesses.remove(&tag));
+            self.witnesses.note_reaped(pid);
             if let Some(&tag) = self.tags_by_leader.get(&pid)
                 && let Some(tree) = self.trees.get_mut(&tag).filter(|tree| tree.leader_runs)
             {
@@ -236,8 +216,7 @@ impl ProcessTrees {
         }
         let orphans = self.orphanage.children();
         self.note_births(None);
-        let orphans =
-            orphans.into_iter().filter(|pid| Some(*pid) != self.sweeper && !self.tags_by_witness.contains_key(pid));
+        let orphans = orphans.into_iter().filter(|pid| Some(*pid) != self.sweeper && !self.witnesses.has(*pid));
         let tag_of = |pid| {
             let by_session = process::getsid(Some(pid)).ok().and_then(|leader| self.tags_by_leader.get(&leader));
             by_session.copied().or_else(|| kernel::tag(pid).filter(|tag| self.trees.contains_key(tag)))
@@ -321,11 +300,6 @@ impl ProcessTrees {
     }
 
     pub fn forget(&mut self, tag: u64) {
-        self.dismiss_witness(tag);
-        if let Some(witness) = self.witnesses.remove(&tag) {
-            self.tags_by_witness.remove(&witness);
-            _ = process::waitpid(Some(witness), WaitOptions::empty());
-        }
         self.note_births(Some(tag));
         // A later tree's leader may have the same number by now.
         if let Some(tree) = self.trees.remove(&tag).filter(|tree| self.tags_by_leader.get(&tree.leader) == Some(&tag)) {

@@ -76,17 +76,7 @@ impl ProcessTrees {
     }
 
     /// Windows can't ask a process to end.
-    pub fn add_witness(&mut self, _tag: u64, _: &crate::supervise::Cgroup) {}
-
-    pub fn was_signalled(&self, _tag: u64) -> bool {
-        false
-    }
-
-    pub fn dismiss_witness(&mut self, _tag: u64) {}
-
-    pub fn has_witness(&self, _tag: u64) -> bool {
-        false
-    }
+    pub fn add_witness(&mut self, _tag: u64, _: &mut crate::supervise::Cgroup) {}
 
     pub fn stand_by(&mut self, _: &crate::supervise::Cgroup) -> Option<Standby> {
         None

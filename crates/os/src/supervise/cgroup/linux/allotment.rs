@@ -18,11 +18,15 @@ const WEIGHT_PER_CPU: u64 = 100;
 pub const WEIGHT_MAX: u64 = 10_000;
 const V1_SHARES_PER_CPU: u64 = 1024;
 const SPARES_MAX: usize = 16;
+/// After a longer gap, the fork that a spare's witness saves no longer shows.
+const IDLE_WITNESS_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// Dropping it kills and removes all that is in it.
 pub struct Allotment {
     /// Those of attempts that have ended. Making and removing groups is much of what a small command costs.
-    spares: Vec<Cgroup>,
+    spares: Vec<Spare>,
+    /// These are removed once their witnesses have left.
+    retired: Vec<Cgroup>,
     /// It names them.
     cgroups_made: u64,
     groups: Vec<(Hierarchy, OwnGroup)>,
@@ -33,12 +37,19 @@ pub struct Allotment {
     cores: Option<rustix::thread::CpuSet>,
 }
 
+struct Spare {
+    cgroup: Cgroup,
+    /// When its witness is to be dismissed.
+    until: Option<Duration>,
+}
+
 impl Allotment {
     /// The tag names it, and is as for [`crate::supervise::ProcessTrees::spawn`].
     pub fn create(tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<Self> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
         let mut allotment = Self {
             spares: Vec::new(),
+            retired: Vec::new(),
             cgroups_made: 0,
             groups: Vec::new(),
             v1_alarms: None,
@@ -64,7 +75,7 @@ impl Allotment {
     pub fn make_again_if_removed(&mut self, tag: u64, cpus: Option<u64>, memory_bytes: Option<u64>) -> io::Result<()> {
         self.is_removed |= self.groups.iter().any(|(_, group)| is_removed(&group.path));
         if self.is_removed {
-            (self.spares, self.groups, self.v1_alarms) = Default::default();
+            (self.spares, self.retired, self.groups, self.v1_alarms) = Default::default();
             // An attempt may still have the name of a group that was removed.
             *self = Self { cgroups_made: self.cgroups_made, ..Self::create(tag, cpus, memory_bytes)? };
         }
@@ -102,8 +113,11 @@ impl Allotment {
 
     /// Gives the group of one attempt. Threads count as processes.
     pub fn add(&mut self, processes_max: u64) -> io::Result<Cgroup> {
-        if let Some(renewed) = self.spares.pop().and_then(|spare| spare.renew(processes_max)) {
-            return Ok(renewed);
+        if let Some(Spare { mut cgroup, .. }) = self.spares.pop() {
+            if cgroup.renew(processes_max).is_some() {
+                return Ok(cgroup);
+            }
+            self.retire(cgroup);
         }
         self.cgroups_made += 1;
         let mut cgroup = Cgroup {
@@ -112,6 +126,7 @@ impl Allotment {
             is_killed_first: !self.has_reserved_memory,
             earlier_cpu_time: Duration::ZERO,
             counters: Default::default(),
+            witness: Default::default(),
         };
         for (hierarchy, group) in &self.groups {
             cgroup
@@ -124,8 +139,29 @@ impl Allotment {
     /// Takes back one that [`Self::add`] gave, and that was never killed, for a later attempt.
     pub fn recycle(&mut self, cgroup: Cgroup) {
         if self.spares.len() < SPARES_MAX && self.groups.iter().any(|(at, _)| at.is_unified) {
-            self.spares.push(cgroup);
+            let until = cgroup.witness.pid().map(|_| crate::now() + IDLE_WITNESS_TIME_MAX);
+            self.spares.push(Spare { cgroup, until });
+        } else {
+            self.retire(cgroup);
         }
+    }
+
+    /// Takes back one that is of no more use. Unlike a drop, it waits for nothing.
+    pub fn retire(&mut self, mut cgroup: Cgroup) {
+        cgroup.witness.dismiss();
+        self.retired.extend(cgroup.witness.pid().map(|_| cgroup));
+    }
+
+    /// Call it after children have been reaped, and by [`Self::chore_due`].
+    pub fn tend(&mut self, now: Duration) {
+        self.retired.retain(|cgroup| cgroup.witness.pid().is_some());
+        for spare in &mut self.spares {
+            spare.until.take_if(|until| *until <= now).inspect(|_| spare.cgroup.witness.dismiss());
+        }
+    }
+
+    pub fn chore_due(&self) -> Option<Duration> {
+        self.spares.iter().filter_map(|spare| spare.until).min()
     }
 
     pub(super) fn has(&self, controller: &str) -> bool {

@@ -2,7 +2,8 @@
 
 use super::counters::Counters;
 use super::hierarchy::Hierarchy;
-use super::removal::{kill_members, remove};
+use super::removal::{kill_members_but, remove};
+use super::witness::Witness;
 use super::{Allotment, set};
 use crate::supervise::Refusal;
 use std::os::unix::fs::MetadataExt;
@@ -23,6 +24,7 @@ pub struct Cgroup {
     /// What earlier attempts used in the same groups.
     pub(super) earlier_cpu_time: Duration,
     pub(super) counters: Counters,
+    pub(super) witness: Witness,
 }
 
 /// With nothing to count or limit for one attempt, it goes straight into the allotment's group.
@@ -30,18 +32,34 @@ fn is_shared(hierarchy: &Hierarchy) -> bool {
     !hierarchy.is_unified && hierarchy.controllers == ["cpu"]
 }
 
+fn has_no_children(group: &Path) -> bool {
+    group.metadata().is_ok_and(|it| it.nlink() == 2)
+}
+
 impl Cgroup {
-    /// Whether it has no process, no group below it, no refusal on record and its first limit, and isn't frozen.
+    /// Whether it has no process but its witness, no group below it, no refusal on record and its first limit, and isn't frozen.
     fn is_as_new(&self, at: &Hierarchy, group: &Path, processes_max: u64) -> bool {
-        let counts = [("pids.current", "", 0), ("pids.events", "max ", 0), ("pids.max", "", processes_max)];
+        let witnesses = u64::from(at.is_unified && self.witness.pid().is_some());
+        let counts = [("pids.current", "", witnesses), ("pids.events", "max ", 0), ("pids.max", "", processes_max)];
         let is_count = |&(file, key, count)| self.counters.number(group, file, key) == Some(count);
-        let is_idle = |events: &str| events.starts_with("populated 0\nfrozen 0\n");
-        group.metadata().is_ok_and(|it| it.nlink() == 2)
+        has_no_children(group)
             && (!at.has("pids") || counts.iter().all(is_count))
             && match at.is_unified {
-                true => self.counters.read(group, "cgroup.events", is_idle) == Some(true),
+                true => self.is_vacant(group) && self.counters.number(group, "cgroup.freeze", "") == Some(0),
                 false => at.has("pids"),
             }
+    }
+
+    /// Whether its unified group has no process but the witness.
+    fn is_vacant(&self, group: &Path) -> bool {
+        match self.witness.pid() {
+            Some(pid) => {
+                self.counters.read(group, "cgroup.procs", |all| all.trim().parse() == Ok(pid.as_raw_pid()))
+                    == Some(true)
+                    && has_no_children(group)
+            }
+            None => self.counters.number(group, "cgroup.events", "populated ") == Some(0),
+        }
     }
 
     pub fn is_removed(&self) -> bool {
@@ -60,7 +78,8 @@ impl Cgroup {
     }
 
     /// Readies it for another attempt, unless that could tell it from a new one.
-    pub(super) fn renew(mut self, processes_max: u64) -> Option<Self> {
+    pub(super) fn renew(&mut self, processes_max: u64) -> Option<()> {
+        (!self.witness.is_spent()).then_some(())?;
         let has_used_little = self.peak_memory_bytes().is_some_and(|peak| peak <= INHERITED_PEAK_BYTES_MAX);
         for (at, group) in self.groups.iter().filter(|(at, _)| !is_shared(at)) {
             if at.is_unified || at.controllers != ["memory"] {
@@ -71,7 +90,7 @@ impl Cgroup {
             }
         }
         self.earlier_cpu_time += self.cpu_time()?;
-        Some(self)
+        Some(())
     }
 
     pub(super) fn unified(&self) -> Option<&Path> {
@@ -116,12 +135,15 @@ impl Cgroup {
         Some(total?.saturating_sub(self.earlier_cpu_time))
     }
 
-    /// Gives whether there were any. A process may start another as it dies, so repeat it until there are none.
+    /// All but its witness. Gives whether there were any. A process may start another as it dies, so repeat it until there are none.
     pub fn kill_members(&self) -> bool {
-        if self.unified().is_some_and(|group| self.counters.number(group, "cgroup.events", "populated ") == Some(0)) {
+        if self.unified().is_some_and(|group| self.is_vacant(group)) {
             return false;
         }
-        self.groups.iter().find(|(hierarchy, _)| !is_shared(hierarchy)).is_some_and(|(_, path)| kill_members(path))
+        self.groups
+            .iter()
+            .find(|(hierarchy, _)| !is_shared(hierarchy))
+            .is_some_and(|(_, path)| kill_members_but(path, self.witness.pid()))
     }
 
     /// No fork outruns this. Nothing can be started in it afterwards, and [`Self::refusal`] means nothing.
@@ -136,6 +158,7 @@ impl Cgroup {
 
 impl Drop for Cgroup {
     fn drop(&mut self) {
+        self.witness = Witness::default();
         self.groups.iter().filter(|(hierarchy, _)| !is_shared(hierarchy)).for_each(|(_, path)| _ = remove(path));
     }
 }

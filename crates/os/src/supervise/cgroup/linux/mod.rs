@@ -19,7 +19,7 @@ pub use hierarchy::prepare_cgroups;
 pub use removal::{remove_abandoned_cgroups, remove_cgroups_of};
 pub use vfork::{Birth, Spawners};
 pub use waiting::WaitingChild;
-pub use witness::has_witnessed_stop;
+pub use witness::Witnesses;
 
 use super::CgroupError;
 use std::fs::{self, File};

@@ -123,9 +123,13 @@ pub fn remove(group: &Path) -> io::Result<()> {
 
 /// Gives whether there were any, in it or below it.
 pub fn kill_members(group: &Path) -> bool {
+    kill_members_but(group, None)
+}
+
+pub fn kill_members_but(group: &Path, spared: Option<Pid>) -> bool {
     let members = text(group, "cgroup.procs");
     let members = members.lines().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
-    let killed = members.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count();
+    let killed = members.filter(|&pid| Some(pid) != spared && kill_process(pid, Signal::KILL).is_ok()).count();
     let had_any = killed + children(group).iter().filter(|child| kill_members(child)).count() > 0;
     // In version 1 a frozen process takes no signal, not even this one.
     _ = had_any.then(|| set(group, "freezer.state", "THAWED"));
