@@ -37,8 +37,7 @@ each in turn:
 | With | 6.5, 5.8, 3.8 | 5.6, 5.6, 5.2 |
 
 That is about 1.5 ms of processor time for each command. One that is expected to be [brief](brief-commands.md) has no witness until it
-turns out not to be. To save the rest, a witness could stay in a cgroup that is used again, but then no group is ever empty, which
-the guard goes by. That wasn't tried.
+turns out not to be. A witness has [since](bugs/witness-slows-short-commands.md) come to stay in a cgroup that is used again.
 
 ## Not done
 
@@ -51,4 +50,4 @@ command that went on working meanwhile. [emit-declaration-races](bugs/emit-decla
 - The watches [took all of inotify](bugs/shared-files-take-all-watches.md), and now keep to a share.
 - On a disk whose `shared` files are compared by content, a `repeatable` step had them read before its result and again before its
   outcome. A worker's 40 items with 200 MB on tmpfs took 7.6 processor seconds, against 4.3 in 0.5.0. One reading now serves both.
-- The witness's cost is [open](bugs/witness-slows-short-commands.md).
+- The witness [slowed short commands](bugs/witness-slows-short-commands.md).

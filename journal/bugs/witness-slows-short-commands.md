@@ -1,9 +1,8 @@
 # witness-slows-short-commands
 
-Status: open
+Status: fixed
 Class: C
 Group: 4
-Summary: With cgroup v2, each command takes one more process than in 0.5.0, and 1.5 to 2 ms more of processor time. A run that only just fitted a limit on processes may now pass it.
 
 - **Found by** a model.
 - **How it showed.** On release builds, four at a time, with a load of about 100 on 32 cores, twice each. The builds differ in more
@@ -18,5 +17,8 @@ Summary: With cgroup v2, each command takes one more process than in 0.5.0, and 
   Thirty scripts at once peaked at 121 to 127 processes and threads in 0.5.0, and now at 150 to 158. So they fail under an outer limit
   of 130, with the message of [outer-limit-blames-command](outer-limit-blames-command.md). Each witness took about 240 KB.
 - **Cause.** The guard forks a witness for each command that isn't brief, and waits for its death before the command counts as ended.
-- **A fix to try.** Keep the witness in a cgroup that is used again.
-- **Test.** None, since it is a matter of speed.
+- **Fix.** A witness belongs to its cgroup, and stays there for 250 ms after an attempt, for the next one. That takes it only if it has
+  had no signal. So an attempt's steps and services share one too, and a brief command often has one from its start.
+  On a machine with a load of 30, the quieter of two rounds of 2,000 `cat`s took 1.35 s and 5.6 processor seconds. It took 2.63 and 8.4 before, and 1.79 and 6.0 in 0.5.0.
+- **Left.** [witness-takes-a-process](witness-takes-a-process.md).
+- **Test.** `crates/commands/tests/commands/witnesses.rs`.
