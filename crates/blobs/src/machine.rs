@@ -12,12 +12,17 @@ use std::time::{Duration, SystemTime};
 /// A file that changed less long ago may change again within one tick of its disk's clock.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
+/// Of a script, of ELF, and of Mach-O for one processor or several.
+const PROGRAM_STARTS: [&[u8]; 4] = [b"#!", b"\x7fELF", b"\xcf\xfa\xed\xfe", b"\xca\xfe\xba\xbe"];
+
 type Digest = [u8; 32];
 
 #[derive(Clone, Default, serde::Serialize)]
 pub struct Provided {
     /// The hash of the file that each step starts, unless that is a script or one of its inputs.
     programs: Vec<Option<Digest>>,
+    /// The same for each other program that it names.
+    named: Vec<Digest>,
     pub variables: BTreeMap<String, Vec<u8>>,
     /// One of the programs has been seen with other content, so there is no telling which a command has run.
     #[serde(skip)]
@@ -42,9 +47,20 @@ struct Programs {
 
 impl Machine {
     pub fn provides(&self, spec: &CommandSpec) -> Provided {
+        let words = Vec::from_iter(spec.named_programs().into_iter().map(|word| (names_program(&word), word)));
         let mut known = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let (programs, changes): (_, Vec<bool>) = spec.host_programs().into_iter().map(|it| known.look_at(it)).unzip();
-        Provided { programs, variables: passed_variables(), has_changed: changes.contains(&true) }
+        let (programs, mut changes): (_, Vec<bool>) =
+            spec.host_programs().into_iter().map(|it| known.look_at(it)).unzip();
+        let mut named = Vec::new();
+        for (is_program, word) in words {
+            // Most words are data, of which a run has no end.
+            if is_program || known.found.contains_key(&word) {
+                let (hash, has_changed) = known.look_at(word);
+                named.extend(hash);
+                changes.push(has_changed);
+            }
+        }
+        Provided { programs, named, variables: passed_variables(), has_changed: changes.contains(&true) }
     }
 
     /// The hash of its file, if it has one. `None` if that may have changed `since`.
@@ -63,6 +79,15 @@ fn find(program: &HostProgram) -> Option<PathBuf> {
         file.is_absolute() && file.metadata().is_ok_and(|it| it.is_file() && offshoot_os::file_mode(&it) & 0o111 != 0)
     };
     env::split_paths(&path).map(|folder| folder.join(&name)).chain([name.clone()]).find(can_run)
+}
+
+/// On some disks any file may be run, so a whole path may as well be that of a large piece of data.
+fn names_program(word: &HostProgram) -> bool {
+    let starts_as_program = |file: PathBuf| {
+        let start = std::fs::File::open(file).and_then(|file| offshoot_os::read_at(&file, 0, 4));
+        start.is_ok_and(|start| PROGRAM_STARTS.iter().any(|it| start.starts_with(it)))
+    };
+    find(word).is_some_and(|file| !word.name.contains(&b'/') || starts_as_program(file))
 }
 
 impl Programs {

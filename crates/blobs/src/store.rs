@@ -2,7 +2,7 @@
 //!
 //! Each item is a folder named `KIND-KEY-ID-BYTES`, whose time is that of its last use. Nothing rests on a lock: an item comes
 //! and goes by a rename, and whoever has renamed it away has it alone. The kind of a copy of a cache's content ends in `.` and its
-//! [`Drops`].
+//! [`Drops`], and a file `origin.CACHE` says where that cache is.
 
 use crate::{Drops, encode, short_hash};
 use offshoot_filetree::remove_tree;
@@ -33,6 +33,7 @@ const RESULTS_MAX: usize = 3;
 /// An index or a blob that is being written, or a mirror that is in use.
 const DRAFT: &str = "draft";
 const REMOVED: &str = "removed";
+const ORIGIN: &str = "origin.";
 const TURN_POLL_PERIOD: Duration = Duration::from_millis(20);
 const UNUSED_AGE_MAX: Duration = Duration::from_hours(7 * 24);
 /// Twice what commands need free for their failures to count.
@@ -76,6 +77,38 @@ impl Store {
         self.items().iter().filter(|item| item.kind != DRAFT && is_stale(item)).for_each(|item| remove(&item.path));
     }
 
+    /// Those of its copies of caches' content.
+    pub fn marks(&self) -> Vec<Drops> {
+        self.items().iter().filter_map(|item| item.drops).collect()
+    }
+
+    /// Whether it is news. It is kept whatever the limit, since the slots beside the store are copies too.
+    pub fn note_origin(&self, cache: u64, origin: &[u8]) -> bool {
+        let Some(folder) = self.made() else { return false };
+        let (note, draft) = (origin_in(folder, cache), origin_in(folder, random_id()));
+        if self.origin(cache).is_some_and(|known| known == origin) {
+            touch(&note);
+            return false;
+        }
+        fs::write(&draft, origin).and_then(|()| fs::rename(&draft, note)).is_ok()
+    }
+
+    pub fn origin(&self, cache: u64) -> Option<Vec<u8>> {
+        fs::read(origin_in(self.existing()?, cache)).ok()
+    }
+
+    /// One that was noted lately stays, since its copy may be yet to come.
+    pub fn forget_origins(&self, has_no_copy: impl Fn(u64) -> bool) {
+        for entry in self.existing().and_then(|folder| folder.read_dir().ok()).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            let cache = name.to_str().and_then(|name| u64::from_str_radix(name.strip_prefix(ORIGIN)?, 16).ok());
+            let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+            if cache.is_some_and(&has_no_copy) && age() > Some(UNUSED_AGE_MAX) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
     pub fn base(&self) -> Option<&Path> {
         self.folder.as_ref()?.parent()
     }
@@ -83,6 +116,14 @@ impl Store {
     fn existing(&self) -> Option<&Path> {
         let is_own = |it: fs::Metadata| it.is_dir() && offshoot_os::is_own_file(&it);
         self.folder.as_deref().filter(|folder| folder.symlink_metadata().is_ok_and(is_own))
+    }
+
+    fn made(&self) -> Option<&Path> {
+        let folder = self.folder.as_ref()?;
+        if offshoot_os::supervise::create_new_private_dir(folder).is_ok() {
+            offshoot_filetree::mark_own(folder).ok()?;
+        }
+        self.existing()
     }
 
     fn scoped(&self, key: u64) -> u64 {
@@ -95,10 +136,7 @@ impl Store {
     }
 
     fn place_with_id(&self, kind: &str, key: u64, id: u64, bytes: u64) -> Option<PathBuf> {
-        let folder = self.folder.as_ref().filter(|_| self.bytes_max != Some(0))?;
-        if offshoot_os::supervise::create_new_private_dir(folder).is_ok() {
-            offshoot_filetree::mark_own(folder).ok()?;
-        }
+        let folder = (self.bytes_max != Some(0)).then(|| self.made())??;
         let held = self.items().iter().fold(bytes, |sum, item| sum.saturating_add(item.bytes));
         let drops = self.drops.map(|drops| format!(".{drops}")).unwrap_or_default();
         (bytes <= self.limit(held)).then(|| folder.join(format!("{kind}{drops}-{:x}-{id:x}-{bytes}", self.scoped(key))))
@@ -239,6 +277,10 @@ impl Store {
             }
         }
     }
+}
+
+fn origin_in(folder: &Path, cache: u64) -> PathBuf {
+    folder.join(format!("{ORIGIN}{cache:x}"))
 }
 
 fn touch(item: &Path) {

@@ -3,6 +3,7 @@
 use crate::blobs::{BlobStore, Listed};
 use crate::eviction::{Eviction, Role};
 use crate::folders::Stored;
+use crate::uses;
 use offshoot_folders::parallel;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
@@ -14,8 +15,8 @@ const ID_DIGITS: usize = 12;
 /// Each entry takes a request to a bucket.
 const READS_AT_ONCE_MAX: usize = 32;
 
-/// Who made an entry.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Who made an entry, or has had it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label {
     pub team: String,
     pub scope: String,
@@ -63,7 +64,7 @@ impl Catalogue {
         crate::store::files_at(place).map(|files| Self { files, team })
     }
 
-    /// The last used first.
+    /// The last used first. A result comes once for each step that has had it.
     pub fn entries(&self) -> io::Result<Vec<Entry>> {
         let mut listed = self.files.list_below("")?;
         listed.sort_unstable_by(|one, other| other.cmp(one));
@@ -75,6 +76,14 @@ impl Catalogue {
                 _ => entries.push(entry),
             }
         }
+        let result_of = |file: &Listed| places.get(&id_of(uses::entry_of(&file.name)?)).map(|&at| &entries[at]);
+        let notes = Vec::from_iter(listed.iter().filter_map(|file| Some((file, result_of(file)?))));
+        let users = parallel::map_on(READS_AT_ONCE_MAX, &notes, |&(note, result)| {
+            let label = uses::label(&self.files, &note.name)?.filter(|label| *label != result.label);
+            Ok(label.map(|label| Entry { label, ..result.clone() }))
+        })?;
+        entries.extend(users.into_iter().flatten());
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.used));
         Ok(entries)
     }
 
@@ -94,7 +103,7 @@ impl Catalogue {
     }
 
     /// Gives the bytes that this has freed. This machine's copies go too, from the usual place and from `scratch`.
-    /// Other hosts' go when they next use this cache.
+    /// Other hosts' go when they next look at this cache.
     pub fn remove(&self, ids: &[String], scratch: Option<&Path>) -> io::Result<u64> {
         let (ids, listed) = (HashSet::<&str>::from_iter(ids.iter().map(String::as_str)), self.files.list_below("")?);
         let is_chosen = |file: &&Listed| ids.contains(&*id_of(&file.name));

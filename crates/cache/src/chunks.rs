@@ -24,6 +24,7 @@ pub struct Source {
     pub(crate) len: u64,
     /// `None` if the cache is on the root's disk.
     pub url: Option<String>,
+    pub(crate) origin: Bytes,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,6 +55,7 @@ impl Source {
         match self.len {
             ..COPIED_BYTES_MIN => Copies::default(),
             len => {
+                offshoot_folders::note_origin(host_store, self.drops, &self.origin);
                 offshoot_folders::sweep(host_store, &[], self.drops);
                 Copies::open(&host_store.for_copies_after(self.drops), &self.step, &self.key, len)
             }

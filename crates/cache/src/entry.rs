@@ -112,7 +112,11 @@ pub fn times_of(piece: &Piece) -> impl Iterator<Item = FileTime> + use<> {
 /// It is only for showing, and isn't checked.
 pub fn label(files: &BlobStore, name: &str) -> io::Result<Option<Label>> {
     let start = files.peek_at_start(name, LABEL_BYTES_MAX)?.unwrap_or_default();
-    Ok(start.strip_prefix(FORMAT.as_bytes()).and_then(|rest| postcard::from_bytes(rest).ok()))
+    Ok(label_in(&start))
+}
+
+fn label_in(start: &[u8]) -> Option<Label> {
+    postcard::from_bytes(start.strip_prefix(FORMAT.as_bytes())?).ok()
 }
 
 fn damaged() -> io::Error {
@@ -267,6 +271,12 @@ impl Reader {
             block: (0, whole),
             pieces: Bytes::new(),
         })
+    }
+
+    pub fn label(&mut self) -> io::Result<Label> {
+        self.summary.chunks.first().ok_or_else(damaged)?;
+        self.next_pieces = self.next_pieces.max(1);
+        label_in(&self.read(0)?).ok_or_else(damaged)
     }
 
     pub fn into_outputs(mut self) -> Outputs {

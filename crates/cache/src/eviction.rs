@@ -3,6 +3,7 @@
 use crate::blobs::{BlobStore, Listed};
 use crate::folders::{self, Stored};
 use crate::key::Digest;
+use crate::uses;
 use offshoot_folders::{hex, parallel};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -17,6 +18,8 @@ pub enum Role<'a> {
     /// These two have the name of their step's part.
     Version(&'a str),
     Blob(&'a str, Digest),
+    /// With the name of the result that it is about, and with which it goes.
+    Use(&'a str),
     Note,
     /// Of the folders that earlier releases kept.
     Obsolete,
@@ -27,12 +30,15 @@ impl<'a> Role<'a> {
     pub fn of(name: &'a str) -> Option<Self> {
         let digest = |text: &str| blake3::Hash::from_hex(text).ok().map(Digest::from);
         match Vec::from_iter(name.split('/'))[..] {
-            [part, ..] if ["folders-1-", "folders-2-", "folders-3-"].iter().any(|old| part.starts_with(old)) => {
+            [part, ..]
+                if ["folders-1-", "folders-2-", "folders-3-", "folders-4-"].iter().any(|old| part.starts_with(old)) =>
+            {
                 Some(Self::Obsolete)
             }
             [file] if let Some(rest) = file.strip_prefix("last-").or(file.strip_prefix(folders::DROP_NOTE)) => {
                 digest(rest).map(|_| Self::Note)
             }
+            [file] if let Some(result) = uses::entry_of(file) => Some(Self::Use(result)),
             [file] => digest(file).map(|_| Self::Result),
             [part, ..] if !part.starts_with(folders::PREFIX) => None,
             [part, folders::BLOBS, file] => digest(file).map(|blob| Self::Blob(part, blob)),
@@ -93,6 +99,13 @@ impl<'a> Eviction<'a> {
                         _ => self.take(format!("{part}/{}/{}", folders::BLOBS, hex(&blob))),
                     }
                 }
+            }
+            Some(Role::Use(result)) if self.staying.contains_key(result) => {}
+            Some(Role::Result) => {
+                let prefix = format!("{}{name}-", uses::PREFIX);
+                let later = self.staying.range(&*prefix..).map(|(name, _)| *name);
+                let notes = Vec::from_iter(later.take_while(|name| name.starts_with(&prefix)));
+                [name].into_iter().chain(notes).for_each(|name| self.take(name.into()));
             }
             _ => self.take(name.into()),
         }

@@ -8,13 +8,14 @@ use crate::store::Store;
 use offshoot_core::CommandOrder;
 use offshoot_graph::{
     Bodies, CacheRequest, CacheTask, CachedPart, CommandEvent, CommandOutcome, CommandOutput, CommandSpec, FileHeader,
-    FileTime, Findings, Piece, TIME_STEP_NS,
+    FileTime, Findings, Image, Piece, TIME_STEP_NS,
 };
 use std::io;
 use std::time::SystemTime;
 
 const OUTPUTS: [CommandOutput; 3] = [CommandOutput::Stdout, CommandOutput::Stderr, CommandOutput::Files];
 const UNREADABLE: &str = "its entry is damaged, or went away while it was read";
+const UNNOTED: &str = "its entry is another project's or step's, and `cache drop` couldn't be told of this one";
 
 enum Found {
     Hit { name: String, outputs: Outputs },
@@ -23,6 +24,9 @@ enum Found {
 
 /// A miss is explained by the first scope that has had a result of the step.
 fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[String]) -> io::Result<Found> {
+    if spec.has_unpinned_image() {
+        return Ok(Found::Miss(Image::UNPINNED.into()));
+    }
     let (mut why, platform) = (None, store.platform_of(request));
     for scope in store.scopes() {
         let key = store.key(spec, request, inputs, (scope, &platform))?;
@@ -30,9 +34,14 @@ fn look_up(store: &Store, spec: &CommandSpec, request: &CacheRequest, inputs: &[
         if store.spoilt.lock().contains(&name) {
             why.get_or_insert(UNREADABLE.into());
         } else if let Some(opened) = store.blobs()?.open(&name)? {
-            match store.read_entry(opened, &key, request) {
-                Ok(reader) => return Ok(Found::Hit { name, outputs: reader.into_outputs() }),
-                Err(_) => why.get_or_insert(UNREADABLE.into()),
+            let Ok((maker, reader)) = store.read_entry(opened, &key, request).and_then(|mut it| Ok((it.label()?, it)))
+            else {
+                why.get_or_insert(UNREADABLE.into());
+                continue;
+            };
+            match crate::uses::note(store.blobs()?, &name, maker, store.label(request.name.clone())) {
+                Ok(()) => return Ok(Found::Hit { name, outputs: reader.into_outputs() }),
+                Err(error) => why.get_or_insert(format!("{UNNOTED}: {error}")),
             };
         } else if why.is_none() {
             why = store.last_key(scope, request)?.map(|last| match last == key {
@@ -109,6 +118,9 @@ impl Handler {
         }
         if shared.store.settings.place.is_none() && !self.spec.cache_folders.is_empty() {
             return Ok(Err("it may have started from `cache_folders`, and this run has --no-cache"));
+        }
+        if self.spec.has_unpinned_image() {
+            return Ok(Err(Image::UNPINNED));
         }
         // A command that can't be reused needn't wait for the ends of its inputs.
         if let Err(why) = earlier.results_for(&self.about) {

@@ -1,6 +1,6 @@
 //! The root's side of `cache_folders`. It keeps each step's versions and blobs, and looks inside neither.
 //!
-//! | Below `folders-4-STEP` | Holds |
+//! | Below `folders-5-STEP` | Holds |
 //! |---|---|
 //! | `blobs/HASH` | Content, which all of a team's scopes share. Whoever reads it checks it against its name |
 //! | `versions/LINE/ID` | A [`Stored`] version. A *line* is one scope's versions at one path |
@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-pub(crate) const PREFIX: &str = "folders-4-";
+pub(crate) const PREFIX: &str = "folders-5-";
 pub(crate) const DROP_NOTE: &str = "dropped-";
 pub(crate) const BLOBS: &str = "blobs";
 pub(crate) const VERSIONS: &str = "versions";
@@ -64,7 +64,7 @@ impl Folders {
         let refusal = |why: &str| Ok(Reply::Opened(Err(why.into())));
         let bytes = match request {
             Request::Name if store.settings.place.is_none() => {
-                return Ok(Reply::Named(store.folder_key(&step)?, Default::default()));
+                return Ok(Reply::Named(store.folder_key(&step)?, Default::default(), Default::default()));
             }
             Request::Open { .. } if store.settings.place.is_none() => return refusal("the run has --no-cache"),
             Request::Open { .. } if store.settings.repositories.is_none() => return refusal(UNKNOWN_REPOSITORIES),
@@ -109,7 +109,7 @@ impl Step<'_> {
     fn answer(&self, request: Request) -> io::Result<Reply> {
         let (files, settings) = (self.store.blobs()?, &self.store.settings);
         Ok(match request {
-            Request::Name => Reply::Named(self.key, self.store.drops()?),
+            Request::Name => Reply::Named(self.key, self.store.drops()?, self.store.origin()?),
             Request::Withhold { .. } => Reply::Done,
             Request::Open { path } => {
                 let (last_drop, mut versions) = (self.last_drop()?, Vec::new());

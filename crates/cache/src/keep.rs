@@ -36,7 +36,9 @@ impl From<io::Error> for Unkept {
 
 impl Handler {
     pub(crate) fn keep(&mut self) -> Result<CommandOutcome, Stopped> {
-        match self.shared.store.settings.place.is_some().then(|| self.write_entry()) {
+        match (self.shared.store.settings.place.is_some() && !self.spec.has_unpinned_image())
+            .then(|| self.write_entry())
+        {
             Some(Err(Unkept::Stopped)) => return Err(Stopped),
             Some(Err(Unkept::Trouble(error))) => self.shared.warn(&error),
             Some(Ok(())) | None => {}

@@ -23,11 +23,13 @@ mod reuse;
 mod store;
 mod tail;
 mod threads;
+mod uses;
 mod watch;
 
 pub use catalogue::{Catalogue, Entry, Kind, Label};
 pub use chunks::{Chunks, Run};
 pub use dispatcher::{Dispatcher, Hooks, Patron};
+pub use drops::watch_for_drops;
 pub use folders::Folders;
 pub use notes::Custody;
 pub use notes::FOLDER as FINISHED_FOLDER;

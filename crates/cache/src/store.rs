@@ -3,10 +3,11 @@
 //! | File in `results-1` | Holds |
 //! |---|---|
 //! | 64 hex digits | An entry |
+//! | `used-`, those and more | The label of another step that has had that entry, as in [`crate::uses`] |
 //! | `last-` and those | The key of a step's latest entry, to say why it misses |
 //! | `dropped-` and those | Random bytes, which change when a version of a step's folders is dropped |
 //! | `drops-` and those | A team's number in [`crate::drops`] |
-//! | `folders-4-` and more | What [`crate::folders`] keeps |
+//! | `folders-5-` and more | What [`crate::folders`] keeps |
 //! | `salt` | The random bytes that keys with secrets, and those of folders, are made with |
 
 use crate::allowance::Allowance;
@@ -28,7 +29,7 @@ use std::sync::{Arc, OnceLock};
 
 /// Entries of an earlier format have other keys, and leave as new ones are added.
 const FOLDER: &str = "results-1";
-const SALT: &str = "salt";
+pub const SALT: &str = "salt";
 /// The umask is kept with the locale under this name, since it too changes what every command makes.
 pub const UMASK: &str = "umask";
 /// It is trimmed whenever a run has added this share of the limit, and when the run ends.
@@ -148,8 +149,10 @@ impl Store {
 
     pub fn read_entry(&self, opened: Opened, key: &Key, request: &CacheRequest) -> io::Result<Reader> {
         let step = blake3::hash(self.note_name("results", (&self.settings.program, &request.name)).as_bytes()).into();
-        let drops = if opened.len < COPIED_BYTES_MIN { Drops::default() } else { self.drops()? };
-        let source = Source { key: key.digest(), step, drops, len: opened.len, url: self.blobs()?.url(&key.name()) };
+        let (drops, origin) =
+            if opened.len < COPIED_BYTES_MIN { Default::default() } else { (self.drops()?, self.origin()?) };
+        let url = self.blobs()?.url(&key.name());
+        let source = Source { key: key.digest(), step, drops, len: opened.len, url, origin };
         // Engines on this machine would only copy what is on its disk already.
         let has_far_readers = self.settings.fleet.is_some() && source.len >= COPIED_BYTES_MIN;
         Reader::new(opened, source, has_far_readers, (&self.patience, &self.blocks), &self.host_store)
@@ -223,6 +226,11 @@ impl Store {
     /// As it is now.
     pub fn drops(&self) -> io::Result<Drops> {
         crate::drops::read(self.blobs()?, &self.settings.team)
+    }
+
+    pub fn origin(&self) -> io::Result<bytes::Bytes> {
+        let place = self.settings.place.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        crate::drops::origin(place, self.blobs()?, &self.settings.team)
     }
 
     fn note_name(&self, kind: &str, about: impl serde::Serialize) -> String {

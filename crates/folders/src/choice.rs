@@ -1,7 +1,7 @@
 //! Which version a command starts from.
 //!
-//! A version is *sound* if every input that it was made with is still there, and its command left each as it was and
-//! no strays. Tools don't notice that a source has gone or lost its patch, and go by the time of what a link leads to. Only a sound version is started
+//! A version is *sound* if every input that it was made with is still there, and its command left no strays.
+//! Tools don't notice that a source has gone, and go by the time of what a link leads to. Only a sound version is started
 //! from, so a version's inputs also cover all that it has inherited.
 
 use crate::blobs::Chunk;
@@ -12,9 +12,6 @@ use crate::version::{Maker, Version, pages, timeless};
 use bytes::Bytes;
 use std::collections::HashMap;
 use std::io;
-
-/// A version has a file with this hash for an input, of any kind, that its command changed or removed.
-pub const REWRITTEN: Digest = [u8::MAX; 32];
 
 #[derive(Debug, PartialEq)]
 pub struct Choice {
@@ -81,9 +78,6 @@ pub fn nearest(
 fn object(path: &Bytes, then: &Entry, now: Option<&Entry>) -> Option<String> {
     match (&then.content, now.map(|it| &it.content)) {
         (_, None) => Some(format!("the input {} has gone", shown(path))),
-        (Content::File { hashes, .. }, _) if hashes[..] == [REWRITTEN] => {
-            Some(format!("the run that left them rewrote the input {}", shown(path)))
-        }
         (Content::File { .. }, Some(Content::File { .. })) => None,
         (then, Some(now)) => (then != now).then(|| format!("the input {} is another link or kind", shown(path))),
     }

@@ -13,6 +13,7 @@ mod blobs;
 mod choice;
 mod dating;
 mod names;
+mod origins;
 pub mod parallel;
 mod products;
 mod protocol;
@@ -29,6 +30,7 @@ mod wish;
 
 pub use blobs::{BLOB_BYTES, STORED_BLOB_BYTES_MAX};
 pub use names::Names;
+pub use origins::{note_origin, origins_of_copies};
 pub use products::{Caution, Products};
 pub use protocol::{Digest, Head, Line, Opened, Reply, Request, hex};
 pub use slot::{Holder, clear_abandoned, step_digits, sweep};

@@ -28,6 +28,11 @@ struct Reading {
 
 /// Only a part with a `*` is a pattern.
 fn read(name: &[u8], path: &[u8]) -> Reading {
+    read_through(name, path, |_, _| true)
+}
+
+/// A pattern that isn't the name's last part stands only for a folder that it `may_pass`, which gets that one's length.
+fn read_through(name: &[u8], path: &[u8], may_pass: impl Fn(&[u8], usize) -> bool) -> Reading {
     let starts = |whole: &[u8], start: &[u8]| whole.strip_prefix(start).is_some_and(|it| it.first() == Some(&b'/'));
     if !name.contains(&b'*') {
         let matched = (path == name || starts(path, name)).then_some((name.len(), name.len()));
@@ -38,18 +43,21 @@ fn read(name: &[u8], path: &[u8]) -> Reading {
     let mut is_reached = Vec::from_iter((0..=name.len()).map(|used| used == 0));
     for own in parts(path) {
         let mut was_before = false;
+        end += own.len() + 1;
         for (used, is_reached) in is_reached.iter_mut().enumerate() {
             let is_after_match = was_before
                 && match name[used - 1] {
                     ANY_DEPTH => false,
-                    part if part.contains(&b'*') => name_matches(part, own),
+                    part if part.contains(&b'*') => {
+                        name_matches(part, own) && (used == name.len() || may_pass(part, end - 1))
+                    }
                     part => part == own,
                 };
             was_before = *is_reached;
-            *is_reached = is_after_match || was_before && name.get(used) == Some(&ANY_DEPTH);
+            *is_reached =
+                is_after_match || was_before && name.get(used) == Some(&ANY_DEPTH) && may_pass(ANY_DEPTH, end - 1);
         }
         (0..name.len()).filter(|&at| name[at] == ANY_DEPTH).for_each(|at| is_reached[at + 1] |= is_reached[at]);
-        end += own.len() + 1;
         if is_reached[name.len()] {
             reading.matched = Some((reading.matched.map_or(end - 1, |(first, _)| first), end - 1));
         }
@@ -94,12 +102,26 @@ impl Names {
 
     /// The innermost named folder that `path` is, or is in, with whether that holds dependencies.
     pub fn holder(&self, path: &Bytes) -> Option<(Bytes, bool)> {
-        let matches = self.0.iter().filter_map(|(name, holds)| Some((read(name, path).matched?.1, !holds)));
+        self.holder_by(path, |name| read(name, path))
+    }
+
+    /// The same, if no wildcard leads through a folder that the command made, which would come back with nothing else in it.
+    /// A `*` may inside a named folder, where it picks a part of that on purpose.
+    fn holder_below(&self, inputs: &Tree, path: &Bytes) -> Option<(Bytes, bool)> {
+        let may_pass = |part: &[u8], end: usize| {
+            let folder = path.slice(..end);
+            inputs.get(&folder).is_some() || part != ANY_DEPTH && self.root_of(&folder).is_some()
+        };
+        self.holder_by(path, |name| read_through(name, path, may_pass))
+    }
+
+    fn holder_by(&self, path: &Bytes, read: impl Fn(&[u8]) -> Reading) -> Option<(Bytes, bool)> {
+        let matches = self.0.iter().filter_map(|(name, holds)| Some((read(name).matched?.1, !holds)));
         matches.max().map(|(end, holds_others)| (path.slice(..end), !holds_others))
     }
 
     /// The outermost one.
-    fn root_of(&self, path: &Bytes) -> Option<Bytes> {
+    pub fn root_of(&self, path: &Bytes) -> Option<Bytes> {
         self.0.keys().filter_map(|name| read(name, path).matched).min().map(|(end, _)| path.slice(..end))
     }
 
@@ -128,6 +150,13 @@ impl Names {
         Ok(Vec::from_iter(roots))
     }
 
+    /// Those of them that a version may hold, in order, once a command that had these `inputs` has ended in `place`.
+    pub fn roots_below(&self, inputs: &Tree, place: &Path) -> io::Result<Vec<Bytes>> {
+        let mut roots = self.roots_in(place)?;
+        roots.retain(|root| self.holder_below(inputs, root).is_some());
+        Ok(roots)
+    }
+
     /// Whether not all that is below `path` is dependencies.
     pub fn may_hold_stamps(&self, path: &Bytes) -> bool {
         !matches!(self.holder(path), Some((_, true)))
@@ -141,7 +170,11 @@ impl Names {
         let is_orphan = |path: &Bytes| self.root_of(path).is_some_and(|root| ancestors(&root).skip(1).any(has_gone));
         let mut ways = BTreeSet::new();
         let stays = |(path, entry): &(&Bytes, &Entry)| {
-            let is_dependency = || matches!(self.holder(path), Some((_, true))) && !is_orphan(path);
+            let is_dependency = || {
+                matches!(self.holder(path), Some((_, true)))
+                    && matches!(self.holder_below(earlier, path), Some((_, true)))
+                    && !is_orphan(path)
+            };
             let stays = match entry.content {
                 Content::Folder => ways.remove(*path) || is_dependency(),
                 _ => earlier.get(path).is_none() && is_dependency(),

@@ -47,8 +47,9 @@ pub enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// Stands for the step together with its program, project, repositories and team, and this cache.
-    Named(Digest, offshoot_blobs::Drops),
+    /// Stands for the step together with its program, project, repositories and team, and this cache. The last
+    /// is as in [`crate::note_origin`].
+    Named(Digest, offshoot_blobs::Drops, Bytes),
     /// Or why the run keeps no folders.
     Opened(Result<Opened, String>),
     Blob(Option<Bytes>),

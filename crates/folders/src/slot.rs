@@ -290,13 +290,17 @@ pub fn sweep(store: &Store, bases: &[PathBuf], drops: Drops) {
         return;
     }
     store.sweep(drops);
-    let is_stale = |folder: &PathBuf| {
+    let stale = marked_slots(store, bases).filter(|(_, noted)| noted.is_none_or(|noted| noted.precede(drops)));
+    stale.filter_map(|(folder, _)| Slot::lock(folder).ok()?).for_each(|slot| slot.remove());
+}
+
+/// Those that a [`sweep`] looks at, with what each is a copy of.
+pub fn marked_slots(store: &Store, bases: &[PathBuf]) -> impl Iterator<Item = (PathBuf, Option<Drops>)> + use<> {
+    let bases = bases.iter().cloned().chain(store.base().map(PathBuf::from)).chain([offshoot_os::disk_temp_dir()]);
+    Vec::from_iter(bases).into_iter().flat_map(|base| slots_in(&base)).map(|folder| {
         let noted = fs::read_to_string(folder.join(DROPS)).ok().and_then(|text| Drops::parse(&text));
-        noted.is_none_or(|noted| noted.precede(drops))
-    };
-    let usual = offshoot_os::disk_temp_dir();
-    let slots = bases.iter().map(PathBuf::as_path).chain(store.base()).chain([&*usual]).flat_map(slots_in);
-    slots.filter(is_stale).filter_map(|folder| Slot::lock(folder).ok()?).for_each(|slot| slot.remove());
+        (folder, noted)
+    })
 }
 
 fn slots_in(base: &Path) -> impl Iterator<Item = PathBuf> + use<> {

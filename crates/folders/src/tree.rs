@@ -1,4 +1,4 @@
-//! What some folders hold. It is stored in postcard, so the order of the fields is part of the format `folders-4`.
+//! What some folders hold. It is stored in postcard, so the order of the fields is part of the format `folders-5`.
 
 use crate::blobs::{BLOB_BYTES, Chunk};
 use crate::protocol::Digest;

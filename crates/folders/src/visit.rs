@@ -1,7 +1,7 @@
 //! One attempt at a command in a slot: from taking it, through bringing the folders back and saving them, to leaving.
 
 use crate::blobs::{Carrier, damaged};
-use crate::choice::{self, Choice, REWRITTEN};
+use crate::choice::{self, Choice};
 use crate::products::{self, Caution, Expected};
 use crate::protocol::{Digest, Line, Opened, Reply, Request, unexpected};
 use crate::scan::{Hashes, about, on_disk, shown};
@@ -10,7 +10,7 @@ use crate::slot::{self, SLOTS_MAX, Slot};
 use crate::tree::{Content, Entry, Tree, ancestors, parent};
 use crate::version::{Draft, Maker, Version};
 use crate::wish::Wish;
-use crate::{dating, restore, strays};
+use crate::{dating, origins, restore, strays};
 use bytes::Bytes;
 use offshoot_blobs::{Stash, Store};
 use offshoot_filetree::remove_tree;
@@ -110,7 +110,10 @@ impl Visit {
         let unreadable =
             |reply: io::Result<Reply>| format!("the cache can't be read: {}", reply.err().unwrap_or_else(unexpected));
         let (key, drops, named) = match line(Request::Name) {
-            Ok(Reply::Named(key, drops)) => (key, drops, Ok(())),
+            Ok(Reply::Named(key, drops, origin)) => {
+                origins::note_origin(&host.store, drops, &origin);
+                (key, drops, Ok(()))
+            }
             other => (*step, Default::default(), Err(unreadable(other))),
         };
         slot::sweep(&host.store, &host.bases, drops);
@@ -133,7 +136,7 @@ impl Visit {
         let seen = if wish.command.has_container { PathBuf::new() } else { slot.folder.canonicalize()? };
         let path = blake3::keyed_hash(&key, offshoot_os::path_bytes(&seen)).into();
         let cache = named.and_then(|()| match line(Request::Open { path }) {
-            _ if wish.command.may_be_mistaken => Err("an earlier item may have had the same label".into()),
+            _ if let Some(why) = wish.command.ambiguity => Err(why.into()),
             Ok(Reply::Opened(opened)) => opened,
             other => Err(unreadable(other)),
         });
@@ -398,31 +401,38 @@ impl Visit {
         postcard::from_bytes(&fs::read(self.slot.lists())?).map_err(io::Error::other)
     }
 
-    /// Follows the command's success. It says what it did, for the log, if there was anything to do.
-    pub fn save(&mut self) -> Option<String> {
-        let sent = std::mem::take(&mut self.has_folders).then(|| self.send())?;
+    /// Follows the command's success. It says what it did, for the log, if there was anything to do. `elsewhere` names
+    /// what it has left in its containers.
+    pub fn save(&mut self, elsewhere: impl FnOnce() -> Vec<String>) -> Option<String> {
+        let sent = std::mem::take(&mut self.has_folders).then(|| self.send(elsewhere()))?;
         Some(sent.unwrap_or_else(|why| format!("they are not saved, since {why}")))
     }
 
-    fn send(&mut self) -> io::Result<String> {
+    fn send(&mut self, elsewhere: Vec<String>) -> io::Result<String> {
         let Lists { mut inputs, input_hashes, .. } = self.lists()?;
         let root = self.root();
-        // What was built from an input that the command rewrote isn't built from that input.
         for (path, input) in inputs.iter_mut() {
             let is_touched = input_hashes.is_touched(&root, path);
             if !has_form(&root, path, input) || is_touched && !has_content(&root, path, &input.content) {
-                input.content = Content::File { hashes: [REWRITTEN].into(), len: 0 };
+                // Any of the folders may hold a note that this is done, and the next run gets a fresh input.
+                let why = format!(
+                    "they won't come back, since it changed the input {}, which they may count on. Have it change a \
+                     copy inside them, or make the change in an earlier command",
+                    shown(path)
+                );
+                self.tell_root(why.clone());
+                return Ok(why);
             } else if is_touched && let Content::File { hashes, .. } = &mut input.content {
                 *hashes = [Digest::default()].into();
             }
         }
         drop(input_hashes);
         let given = self.wish.command.products.list(&root, self.entries_max)?;
-        let withheld = self.note_strays(&inputs, &given)?;
+        let withheld = self.note_strays(&inputs, &given, elsewhere)?;
         if let (Some(why), false) = (&withheld, self.wish.names.has_dependencies()) {
             return Ok(why.clone());
         }
-        let kept = self.put_away(self.entries_max.saturating_sub(inputs.len()))?;
+        let kept = self.put_away(Some(&inputs))?;
         if self.cache.as_ref().is_ok_and(|cache| self.kept_bytes > cache.bytes_max) {
             return Err(io::Error::other(format!("their {} bytes are over --cache-limit", self.kept_bytes)));
         }
@@ -443,12 +453,12 @@ impl Visit {
     }
 
     /// Says why its `cache_folders` won't come back, if it has left any, and has the root say so too.
-    fn note_strays(&mut self, inputs: &Tree, given: &Tree) -> io::Result<Option<String>> {
+    fn note_strays(&mut self, inputs: &Tree, given: &Tree, elsewhere: Vec<String>) -> io::Result<Option<String>> {
         if self.wish.names.are_all_dependencies() || self.wish.command.emits {
             return Ok(None);
         }
         let checkpoints = self.wish.command.products.list_checkpoints(&self.root(), self.entries_max)?;
-        self.maker.strays = strays::find(&self.root(), &self.wish, [inputs, given, &checkpoints])?;
+        self.maker.strays = strays::find(&self.root(), &self.wish, [inputs, given, &checkpoints], elsewhere)?;
         let Some(strays) = &self.maker.strays else { return Ok(None) };
         let why = format!(
             "they won't come back, since it left {strays}, which they may count on. Have it remove that, or list its folder: \
@@ -463,13 +473,14 @@ impl Visit {
         _ = (self.line)(Request::Withhold { step_name: self.wish.step_name.clone(), why });
     }
 
-    /// Gives what the command has left in its folders.
-    fn put_away(&mut self, entries_max: usize) -> io::Result<Tree> {
+    /// Gives what the command has left in its folders. Only what is to be a version needs the `inputs`.
+    fn put_away(&mut self, inputs: Option<&Tree>) -> io::Result<Tree> {
         // What can't be measured and synced doesn't stay.
         self.kept_bytes = u64::MAX;
         remove_tree(&self.slot.kept())?;
         fs::create_dir(self.slot.kept())?;
-        let roots = self.wish.names.roots_in(&self.root())?;
+        let (names, entries_max) = (&self.wish.names, self.entries_max.saturating_sub(inputs.map_or(0, Tree::len)));
+        let roots = inputs.map_or_else(|| names.roots_in(&self.root()), |it| names.roots_below(it, &self.root()))?;
         roots.iter().try_for_each(|it| move_folder(&self.root(), &self.slot.kept(), it).map_err(about(it)))?;
         let mut hashes = self.slot.hashes();
         let kept = hashes.scan_kept(&self.slot.kept(), &roots, entries_max)?;
@@ -482,7 +493,7 @@ impl Visit {
 impl Drop for Visit {
     /// What a failed command leaves stays too, since most of it is as the next attempt will want it.
     fn drop(&mut self) {
-        let is_put_away = !self.has_folders || self.put_away(self.entries_max).is_ok();
+        let is_put_away = !self.has_folders || self.put_away(None).is_ok();
         let bytes_max = self.cache.as_ref().map_or(0, |cache| cache.bytes_max);
         let stays = is_put_away
             && !self.is_dropped

@@ -20,8 +20,8 @@ pub struct Command {
     pub emits: bool,
     /// If so, it sees one path in every slot.
     pub has_container: bool,
-    /// Whether the step's key may be that of another item, which has the same label.
-    pub may_be_mistaken: bool,
+    /// Why the step's key may be that of another item or image too.
+    pub ambiguity: Option<&'static str>,
     pub products: Products,
 }
 

@@ -9,3 +9,15 @@ pub struct Image {
     /// The orchestrator starts the whole engine in it, so commands need no container of their own.
     pub is_provided: bool,
 }
+
+impl Image {
+    /// Why nothing that was made in such an image is used again.
+    pub const UNPINNED: &str =
+        "only the orchestrator knows what its image's name stands for. Add `@sha256:DIGEST` to it";
+
+    pub(crate) fn is_pinned(&self) -> bool {
+        self.reference
+            .rsplit_once('@')
+            .is_some_and(|(_, digest)| digest.starts_with("sha256:") || digest.starts_with("sha512:"))
+    }
+}

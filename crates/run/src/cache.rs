@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-pub use offshoot_cache::{Catalogue, Entry, Label};
+pub use offshoot_cache::{Catalogue, Entry, Label, watch_for_drops};
 
 /// Below the working directory, if a run isn't told.
 pub const DEFAULT: &str = ".offshoot/cache";

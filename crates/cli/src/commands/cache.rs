@@ -4,6 +4,7 @@ use super::service::ServiceArgs;
 use crate::describe::size;
 use crate::error::{Error, Result};
 use offshoot_run::cache::{Catalogue, Entry, Label};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -123,6 +124,11 @@ pub fn run(Args { action }: Args) -> Result {
     }
 }
 
+/// For a process whose engines leave copies in `scratch`, and which outlasts them.
+pub fn watch_for_drops(scratch: Option<&std::path::Path>) -> Result {
+    offshoot_run::cache::watch_for_drops(scratch).map_err(Error::failed_to("watch for `cache drop`"))
+}
+
 impl Action {
     /// Prints the list, or else gives the ids to drop.
     fn consider(&self, mut entries: Vec<Entry>) -> Result<Option<Vec<String>>> {
@@ -136,7 +142,9 @@ impl Action {
         match self {
             Self::List { json: true, .. } => crate::print(format!("{:#}\n", serde_json::json!(entries))).map(|()| None),
             Self::List { .. } => crate::print(table(&entries)).map(|()| None),
-            Self::Drop { .. } => Ok(Some(entries.into_iter().map(|entry| entry.id).collect())),
+            Self::Drop { .. } => {
+                Ok(Some(Vec::from_iter(BTreeSet::from_iter(entries.into_iter().map(|entry| entry.id)))))
+            }
         }
     }
 }

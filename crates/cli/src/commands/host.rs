@@ -28,5 +28,6 @@ pub fn run(mut args: Args) -> Result {
     token::hide(args.token_file.as_deref(), &in_use, args.options.isolation.exposed().as_deref())?;
     crate::isolation::prepare(&args.options.isolation, &mut args.options.releases, args.options.scratch.as_deref())?;
     args.options.root_keeper = offshoot_service::root_keeper(&args.options).map_err(Error::invalid)?;
+    super::cache::watch_for_drops(args.options.scratch.as_deref())?;
     offshoot_orchestrator::host_main(args.options, token).map_err(Error::invalid)
 }

@@ -34,5 +34,6 @@ pub fn run(mut args: Args) -> Result {
         token::find(args.host_token_file.as_deref(), HOST_TOKEN_VARIABLE)?.unwrap_or_else(|| token.clone());
     args.options.monitor_token =
         args.monitor_token_file.map(|file| token::require(Some(&file), "--monitor")).transpose()?;
+    super::cache::watch_for_drops(args.options.common.scratch.as_deref())?;
     offshoot_orchestrator::service_main(args.options, token, host_token).map_err(Error::invalid)
 }

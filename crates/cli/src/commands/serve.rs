@@ -23,6 +23,7 @@ pub fn run(mut args: Args, treatments: Treatments<'_>) -> Result {
         &mut args.options.releases,
         args.options.local.scratch.as_deref(),
     )?;
+    super::cache::watch_for_drops(args.options.local.scratch.as_deref())?;
     let ready = |url: &str| _ = crate::print(format!("{url}\n"));
     offshoot_service::serve(*args.options, treatments.detached(), ready).map_err(Error::invalid)
 }

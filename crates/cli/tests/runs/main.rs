@@ -26,6 +26,7 @@ mod contract {
     mod cache;
     mod cache_folders;
     mod cache_versions;
+    mod cache_warmth;
     mod caught;
     mod clean_up;
     mod collections;

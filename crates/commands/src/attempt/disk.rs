@@ -63,7 +63,7 @@ impl Attempt {
             result,
             Err(Lost | Killed | OverLimit(_) | OverMemory(_) | OverRequest(_) | Trouble(_) | Outage(_) | Outdated(_))
         ) {
-            self.check_disk_use(result == Ok(0)).await?;
+            self.check_disk_use().await?;
         }
         let how = match &result {
             Ok(0)

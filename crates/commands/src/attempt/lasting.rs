@@ -42,7 +42,10 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale, has_container: boo
         pipes: spec.pipes.clone(),
         emits: !spec.emit.is_empty(),
         has_container,
-        may_be_mistaken: spec.may_be_mistaken,
+        ambiguity: match () {
+            _ if spec.may_be_mistaken => Some("an earlier item may have had the same label"),
+            _ => spec.has_unpinned_image().then_some(offshoot_graph::Image::UNPINNED),
+        },
         // Another attempt would carry on from this one's checkpoint, or hide its failure.
         can_run_again: !spec.once && !spec.live && spec.checkpoint_files.is_empty() && !gives_files_of_failure,
         products: Products::new([&spec.keep, &spec.keep_optional, &spec.reports, &spec.checkpoint_files])?,
@@ -75,8 +78,7 @@ impl Attempt {
         let mut wish = wish.map_err(CommandOutcome::Failed)?;
         let mut about = postcard::to_stdvec(&(about, offshoot_graph::platform(), wish.folders())).expect("plain data");
         // What one image's tools have built may look up to date to another's.
-        let images = spec.image.iter().chain(spec.services.iter().filter_map(|service| service.image.as_ref()));
-        about.extend(images.flat_map(|image| image.reference.bytes()));
+        about.extend(spec.images().flat_map(|image| image.reference.bytes()));
         let (step, mut has_waited) = (blake3::hash(&about).into(), false);
         wish.caution = lock(&self.resources.doubted_steps).get(&step).copied();
         if self.spec.same_path && self.spec.held && !self.spec.once && !self.spec.live {
@@ -175,10 +177,17 @@ impl Attempt {
         if has_succeeded {
             lock(&self.resources.doubted_steps).remove(&lasting.step);
         }
+        let (own, of_services) = (lock(&self.additions).clone(), lock(&self.services_additions).clone());
+        let elsewhere = move || {
+            let all = own.iter().map(|it| (it, "its")).chain(of_services.iter().map(|it| (it, "a service's")));
+            all.filter_map(|(it, whose)| Some(format!("`{}` in {whose} container", it.first_change()?.display())))
+                .collect()
+        };
         if has_succeeded
             && !self.spec.cache_folders.is_empty()
             && !self.abandoned.initialized()
-            && let (Some(report), is_dropped) = self.with_lists(&lasting, |it| (it.save(), it.is_dropped)).await
+            && let (Some(report), is_dropped) =
+                self.with_lists(&lasting, |it| (it.save(elsewhere), it.is_dropped)).await
         {
             if is_dropped {
                 self.emit(CommandEvent::Unaccountable);

@@ -102,11 +102,9 @@ impl Attempt {
         self.disk_verdict().and(result)
     }
 
-    /// For the end of a step. A worker's items may be too short for a walk after each that succeeds.
-    pub(super) async fn check_disk_use(&self, has_succeeded: bool) -> Step<()> {
-        if !(self.spec.worker && has_succeeded) || self.meter().is_due() {
-            self.measure().await;
-        }
+    /// For the end of a step, or of a worker's item.
+    pub(super) async fn check_disk_use(&self) -> Step<()> {
+        self.measure().await;
         self.disk_verdict()
     }
 

@@ -16,6 +16,7 @@ use offshoot_images::{Store, Unpacked};
 use offshoot_os::path_bytes;
 use offshoot_os::supervise::{SandboxHandle, UPPER_FOLDER, is_shortage};
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -116,7 +117,12 @@ impl Container {
         let sandbox = plan.exposed.map(open).transpose()?;
         let layers = image.iter().flat_map(|image| image.layers()).map(PathBuf::from);
         let stack = Vec::from_iter([scratch.join(UPPER_FOLDER)].into_iter().chain(layers));
-        let additions = Arc::new(on_thread(move || Additions::from_now(stack)).await);
+        let mut additions = on_thread(move || Additions::from_now(stack)).await;
+        additions.shared_memory = match sandbox.is_some().then(|| File::open(format!("/proc/{keeper}/root/dev/shm"))) {
+            Some(Err(error)) if !is_shortage(&error) => return Err(io::ErrorKind::BrokenPipe.into()),
+            opened => opened.transpose()?,
+        };
+        let additions = Arc::new(additions);
         Ok(Self { keeper, image, gpus: plan.gpus, sandbox, scratch, additions, _scratch_use, _keeper_input: input })
     }
 

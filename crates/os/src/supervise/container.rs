@@ -66,6 +66,14 @@ pub fn run_inside(
     }
 }
 
+/// Whether this folder of a container's upper layer was made in the place of the image's, so that nothing of that shows.
+pub fn hides_lower_layers(_folder: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::lgetxattr(_folder, "user.overlay.opaque", &mut [0u8; 0]).is_ok();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// What this program needs beside it to run in any image. A static one needs nothing.
 #[derive(Default)]
 pub struct Libraries {

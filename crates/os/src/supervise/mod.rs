@@ -33,8 +33,8 @@ pub use cgroup::{
     shows_no_refusal,
 };
 pub use container::{
-    ContainerPlan, Entrance, Libraries, SandboxHandle, become_container, become_sandbox, loaded_libraries,
-    open_beneath, run_inside,
+    ContainerPlan, Entrance, Libraries, SandboxHandle, become_container, become_sandbox, hides_lower_layers,
+    loaded_libraries, open_beneath, run_inside,
 };
 pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
 pub use init::leave_an_init_behind;

@@ -110,7 +110,7 @@ impl Attempt {
                 let taken = item.take_back(self, &worker.folder, gives_files).await;
                 status = status.and_then(|status| taken.map(|()| status));
             }
-            let status = self.check_disk_use(status == Ok(0)).await.and(status);
+            let status = self.check_disk_use().await.and(status);
             self.note_additions(worker.container.as_ref());
             let confirmed = self.confirm_image(worker.container.as_ref()).await;
             let is_wanted = confirmed.is_ok() && hearing.has_answer() && !self.abandoned.initialized();
