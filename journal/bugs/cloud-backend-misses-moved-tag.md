@@ -1,16 +1,12 @@
 # cloud-backend-misses-moved-tag
 
-Status: open
+Status: fixed
 Class: A
 Group: 15
-Summary: "A tag that moves runs its commands again." With `--backend command` the cache's key has only the image's name, so a cached command gives the old image's result, with no word.
 
-- **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
-- **Harm:** wrong answer
-- **Takes:** plain use: `--backend command`, `cache: true` and a tag that moves. The engines here get only the image's variables
-- **Promise:** IMG-1, CACHE-2. The manual says that the script gets the name as written, but not what that means for the cache
-- **Showed:** 2 of 2
-- **0.4.0:** yes
-- **Cause:** `engine/src/root/images.rs:32`. `journal/images.md:46` means it to ask no registry
-- **Fix to try:** Don't cache under a name that has no digest, or say so in images.md and limits.md
-- **Test.** `checks/open-bugs/tests/cloud-backend-misses-moved-tag`.
+- **Found by** a model, on 0.5.0.
+- **How it showed.** With `--backend command`, a cached command gave the old image's result after its tag had moved.
+- **Cause.** Only the orchestrator's script knows what the name means, so the key had the name alone.
+- **Fix.** Under a name with no digest no result is kept, looked up or taken by `--reuse`, and folders start empty. Each says why.
+- **Cost.** Such a program has no cache until its image's name ends in `@sha256:...`, which the script gets too.
+- **Test.** `checks/cases/cloud-backend-misses-moved-tag`.

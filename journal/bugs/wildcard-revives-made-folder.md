@@ -1,16 +1,14 @@
 # wildcard-revives-made-folder
 
-Status: open
+Status: fixed
 Class: A
 Group: 15
-Summary: `**/node_modules` in `dependency_folders` also matches inside a folder that the command made. The next run finds that folder there, with nothing else in it. So `cp -r app stage` copies to `stage/app`, and the same sources give another archive, with exit 0.
 
-- **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
-- **Harm:** wrong answer (the same sources give another archive in the second run, exit 0)
-- **It takes:** plain use: the manual's `**/node_modules`, and a build that copies its app to a new folder
-- **Promise:** cache.md, "reuse only what is known whole"; the options, "may speed it up"
-- **Showed:** 2 of 2
-- **In 0.4.0:** it has no wildcards
-- **Cause:** `folders/src/names.rs:112` `roots_in` takes matches below folders that the command made, and `visit.rs` `move_folder` makes their parents again. `dependencies_in` (`names.rs:139`) guards only against a folder of *inputs* that has gone, and with only dependencies nothing looks for strays (by reading)
-- **Fix to try:** Let a wildcard match only below folders that are inputs, or that the name spells out
-- **Test.** `checks/open-bugs/tests/wildcard-revives-made-folder`.
+- **Found by** a model, on 0.5.0.
+- **How it showed.** `**/node_modules` also matched inside a folder that the command made. The next run found that folder there, with nothing
+  else in it. So `cp -r app stage` copied to `stage/app`, and the same sources gave another archive, with exit 0.
+- **Cause.** Every match was saved, and its parents were made again when it came back.
+- **Fix.** A wildcard leads only through folders of inputs. A `*` may also pass inside a named folder, as in `target/*/deps` beside `target`.
+  Any other match isn't saved, and is a stray. The same holds when only the dependencies come back.
+- **Cost.** A name such as `~/.cache/*/wheels` or `target/*/deps`, with nothing named around it, matches nothing now.
+- **Test.** `no_wildcard_brings_back_a_folder_that_the_command_made`, in `crates/cli/tests/runs/contract/cache_warmth.rs`.
