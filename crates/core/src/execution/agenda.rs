@@ -23,6 +23,7 @@ pub(super) enum Deferred {
     Announce(StreamId),
     Ship(HandOffId),
     Pool(PoolId),
+    FetchAhead(HandOffId),
     PassTurn(FrameId),
 }
 

@@ -68,6 +68,8 @@ pub(crate) struct Each {
     namesakes: Option<Box<namesakes::Namesakes>>,
     /// The latest item to have reached a pool that keeps the commands to `width` itself.
     in_pool: Option<u64>,
+    /// How many items it may begin beyond its width, if that pool has a name.
+    places_ahead: u64,
     /// The number of the first item that isn't done. Those after it run ahead.
     front: u64,
     /// The body of the last item, until all of it has been read.
@@ -247,6 +249,7 @@ impl Execution {
             namesakes: namesakes::Namesakes::of(self, id, head),
             places: Default::default(),
             in_pool: None,
+            places_ahead: 0,
             front: head,
             filling: None,
             exhausted: false,

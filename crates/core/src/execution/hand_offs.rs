@@ -2,6 +2,7 @@
 
 use super::agenda::Deferred;
 use super::each::ranking;
+use super::fetching_ahead;
 use super::named_pools::{claim_of, pool_name};
 use super::outgrowing;
 use super::queueing::has_input;
@@ -39,6 +40,7 @@ impl Execution {
         }
         self.await_pooled_inputs(id, hand_off);
         self.attach(id, hand_off);
+        fetching_ahead::follow_files(self, hand_off);
     }
 
     fn attach(&mut self, id: NodeId, hand_off: HandOffId) -> HandOffId {
@@ -64,7 +66,7 @@ impl Execution {
             runs_commands: self.nodes[id].step().contents.has(Contents::COMMAND),
             step: (body, self.frames[self.nodes[id].frame].depth),
             followers: self.items_foreseen(id, usize::MAX).filter(|_| is_on_engine).map(|count| count as u32),
-            supply: self.supply_of(id),
+            supply: self.supply_while_waiting(id),
             has_unending_supply: self.has_unending_supply(id),
             is_unending: self.is_unending_user(id),
             leaders: self.leaders_of(id),
@@ -131,6 +133,7 @@ impl Execution {
                 self.scope(id).site = Site::Away;
                 self.nodes[id].inputs().iter().for_each(|&input| self.streams.open_sender(input));
                 self.follow_queueing(hand_off);
+                fetching_ahead::end_errand(self, hand_off);
                 self.agenda.defer(Deferred::Ship(hand_off));
             }
             Event::MayMove(it) if self.nodes[self.hand_offs[it]].done => self.placement.cancel_move(it),
@@ -438,9 +441,12 @@ impl Execution {
                 (self.declaration(node.frame, name), Default::default(), usize::MAX, None);
             foreseen = if node.step().contents.has(Contents::DEFERS) { foreseen } else { size };
         }
-        let item = self
-            .item_with_all_commands_in(id)
-            .filter(|_| matches!(lifetime, PoolLifetime::Each { innermost: true, .. }));
+        let item = self.item_with_all_commands_in(id);
+        if let (Some((each, number)), PoolLifetime::Named { .. }) = (item, lifetime) {
+            let places = fetching_ahead::places_ahead(self, id, self.width_of(each), size.saturating_mul(slots));
+            self.add_places_ahead(each, number, places);
+        }
+        let item = item.filter(|_| matches!(lifetime, PoolLifetime::Each { innermost: true, .. }));
         item.into_iter().for_each(|(each, number)| self.note_item_in_pool(each, number));
         let (keeps_width, is_unordered) = (item.is_some(), self.is_in_unordered_pool(id));
         let (min, idle, has_workers) = self.shrinking_of(id);

@@ -24,6 +24,7 @@ mod each;
 mod evaluator;
 mod failing;
 mod feeding;
+mod fetching_ahead;
 mod flush;
 mod frame;
 mod freezing;
@@ -192,6 +193,7 @@ pub(crate) struct Execution {
     held_gates: VecDeque<(Time, NodeId)>,
     feeding: feeding::Feeding,
     dry: dry::Dry,
+    fetching_ahead: fetching_ahead::FetchingAhead,
     /// Root only.
     pub durations: Durations,
     /// How many bytes of spare copies a second of work pays for, once the root has said so.
@@ -257,6 +259,7 @@ impl Execution {
             hand_offs: SecondaryMap::new(),
             result_keepers: BTreeSet::new(),
             pooled_readers: BTreeMap::new(),
+            fetching_ahead: Default::default(),
             duplicates: BTreeMap::new(),
             guests: SecondaryMap::new(),
             last_leaver: Default::default(),

@@ -2,6 +2,7 @@
 //! another's output, so placement is told how far that has come.
 
 use super::each::has_items_to_start;
+use super::fetching_ahead;
 use super::hand_offs::pool_owner;
 use super::{Execution, FrameId, NodeId, Parent, Producer};
 use crate::checkpoints::Path;
@@ -143,6 +144,15 @@ impl Execution {
         self.pooled_inputs(id).into_iter().map(supply).min().unwrap_or(Supply::Ended)
     }
 
+    pub(super) fn supply_while_waiting(&self, id: NodeId) -> Supply {
+        match self.supply_of(id) {
+            Supply::Flowing if !self.has_unending_supply(id) && fetching_ahead::only_awaits_files(self, id) => {
+                Supply::Dry
+            }
+            supply => supply,
+        }
+    }
+
     /// Has those inputs come although their reader has no engine.
     pub(super) fn await_pooled_inputs(&mut self, id: NodeId, hand_off: HandOffId) {
         for stream in self.pooled_inputs(id) {
@@ -152,6 +162,7 @@ impl Execution {
     }
 
     pub(super) fn forget_pooled_inputs(&mut self, id: NodeId, hand_off: HandOffId) {
+        fetching_ahead::end_errand(self, hand_off);
         for &reader in self.nodes[id].inputs() {
             let stream = self.streams.stream_of(reader);
             if self.pooled_readers.get_mut(&stream).is_some_and(|all| all.remove(&hand_off) && all.is_empty()) {
@@ -169,7 +180,11 @@ impl Execution {
                 self.placement.set_near(hand_off, super::each::nearness::holder_of_inputs(self, id));
             }
             let bytes = self.pooled_inputs_with_risks(id).map(|(input, _)| self.streams.head(input).offset).sum();
-            self.placement.set_supply(hand_off, self.supply_of(id), bytes);
+            let supply = if is_waiting { self.supply_while_waiting(id) } else { self.supply_of(id) };
+            self.placement.set_supply(hand_off, supply, bytes);
+            if is_waiting {
+                fetching_ahead::follow_files(self, hand_off);
+            }
         }
     }
 }

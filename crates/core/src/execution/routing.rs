@@ -77,6 +77,7 @@ impl Execution {
                 Deferred::Ship(hand_off) => self.ship(hand_off),
                 Deferred::PassTurn(guest) if self.frames.contains_key(guest) => self.pass_turn_if_done(guest),
                 Deferred::PassTurn(_) => {}
+                Deferred::FetchAhead(hand_off) => super::fetching_ahead::tell_berth(self, hand_off),
                 Deferred::Pool(pool) => self.placement.serve_pool(pool),
             }
         } else if self.streams.has_shelf_work() {

@@ -213,6 +213,7 @@ impl Placement {
         self.stop_awaiting_runner(id);
         if let HandOff { home: Home::Pool(pool), site: Site::Nowhere, .. } = self.hand_offs[id] {
             self.stop_waiting_in_pool(pool, id);
+            self.pools[pool].berths.leave(id);
         }
         // A reader that has stopped it may have passed on references to what it made.
         if self.is_shipped(id) && self.first_of(id) == id && !self.hand_offs[id].subgraph.runs_commands {

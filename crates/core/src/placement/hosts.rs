@@ -116,7 +116,7 @@ impl Placement {
             .unwrap_or(chosen)
     }
 
-    fn earliest_if_waiting(&self, pool: &Pool) -> Option<HandOffId> {
+    pub(super) fn earliest_if_waiting(&self, pool: &Pool) -> Option<HandOffId> {
         self.first_waiting(pool)
             .filter(|&it| pool.members.lanes().all(|(.., lane)| self.order_in(pool, it) < self.order_in(pool, lane[0])))
     }

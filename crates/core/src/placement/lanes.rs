@@ -48,17 +48,19 @@ impl Pool {
     }
 
     /// Whether the item is likely to start sooner if it is sent ahead than if it waits for the first free slot.
-    fn gains_by_queueing(&self, item: &Subgraph) -> bool {
+    fn gains_by_queueing(&self, id: HandOffId, item: &Subgraph) -> bool {
+        // Its berth fetches its input anyway.
+        let has_input = item.has_input && self.berths.engine_of(id).is_none();
         let is_ranked = self.by_urgency().is_some() && !item.urgency.is_some_and(|it| it.is_file);
         match self.turn_length {
             // The lane would take it in the order of numbers, and whatever its host.
             turn if is_ranked && turn.is_none_or(|turn| turn >= QUEUED_WORK) => false,
             _ if self.lanes_max() == 1 => true,
             // Engines that are on their way may well come before the first turn ends.
-            None => item.has_input && (self.wants.is_empty() || self.spare_width() == 0),
+            None => has_input && (self.wants.is_empty() || self.spare_width() == 0),
             Some(turn) => {
                 let is_far = self.delay.is_none_or(|delay| delay > turn / NEAR_ROUND_TRIPS_A_TURN);
-                item.has_input || turn < QUEUED_WORK || is_far
+                has_input || turn < QUEUED_WORK || is_far
             }
         }
     }
@@ -179,6 +181,7 @@ impl Placement {
         let pool = &mut self.pools[id];
         let (user, used) = (&self.hand_offs[hand_off].subgraph, pool.items);
         pool.set_waiting(hand_off, user, false);
+        pool.berths.leave(hand_off);
         pool.has_racers |= user.may_race && user.runs_commands;
         pool.placed_at = self.now;
         pool.members.edit(engine, |member| {
@@ -256,7 +259,11 @@ impl Placement {
             let Some(next) = is_due.then(|| self.next_to_queue(pool)).flatten() else {
                 return;
             };
-            let Some((engine, lane)) = self.lane_for(pool, next) else { return };
+            let mut users = std::iter::once(next).chain(self.users_for_lanes(pool, next));
+            let Some((next, (engine, lane))) = users.find_map(|it| Some((it, self.lane_for(pool, it)?))) else {
+                return;
+            };
+            drop(users);
             self.enter_lane(id, next, engine, lane);
         }
     }
@@ -272,18 +279,19 @@ impl Placement {
             || !hand_off.failed_on.is_empty()
             || hand_off.awaited.is_some()
             || hand_off.was_overtaken
-            || !pool.gains_by_queueing(&hand_off.subgraph)
+            || !pool.gains_by_queueing(id, &hand_off.subgraph)
         {
             return None;
         }
         // A lane that shares a slot would last for as long as items were queued in it.
         let is_open =
             |it: &Member| it.is_staying() && !pool.members.takes_no_items(it) && it.lanes.len() <= pool.usage.slots;
-        let depth = pool.depth();
+        let (depth, berth) = (pool.depth(), self.berth_of(id));
         let mut lanes = pool.members.lanes().take_while(|(.., lane)| lane.len() <= depth);
         let open = lanes.find(|(engine, _, lane)| {
             let last = lane[lane.len() - 1];
             is_open(&pool.members[engine])
+                && berth.is_none_or(|berth| berth.id == *engine)
                 && !self.giving_way.is_asked_for(*engine)
                 && self.shares_lane(last)
                 && !self.is_early(last)

@@ -124,6 +124,7 @@ pub(super) struct Pool {
     /// How many of its engines have been replaced, for running short of disk or failing their items.
     bad_members: usize,
     pub thrift: super::thrift::Thrift,
+    pub berths: super::berths::Berths,
 }
 
 impl Request {
@@ -248,6 +249,7 @@ impl Placement {
             is_due,
             bad_members,
             thrift: Default::default(),
+            berths: Default::default(),
         });
         self.pools[id].limit_members();
         id
@@ -380,6 +382,7 @@ impl Placement {
         let request = reserve.or_else(|| pool.wants.extract_if(.., |request| request.want == want).next());
         let Request { needs, dormant, made_at, .. } = request.expect("it asked");
         pool.thrift.note_start(self.now - made_at);
+        pool.add_berth(self.children[&engine].peer);
         pool.members.insert(
             engine,
             Member {
@@ -450,7 +453,7 @@ impl Placement {
             }
             let Some((hand_off, engine)) = self.next_placement(id) else { break };
             let (engine, lane) = (self.nearest_equal(&self.pools[id], hand_off, engine), self.outbox.new_id());
-            self.enter_lane(id, hand_off, engine, lane);
+            self.enter_lane(id, self.user_for_slot(id, hand_off, engine), engine, lane);
         }
         self.place_before_returning(id);
         self.serve_early_users(id);

@@ -13,6 +13,7 @@ mod buffer;
 mod catalogue;
 mod crowds;
 mod downloads;
+mod errands;
 mod firmness;
 mod fleeting;
 mod large;
@@ -36,6 +37,7 @@ mod windows;
 mod withholding;
 
 pub(crate) use buffer::Part;
+pub(crate) use errands::Errand;
 pub(crate) use reading::Next;
 pub(crate) use references::Reading;
 pub(crate) use shelf::{Reference, Stake};
@@ -135,6 +137,8 @@ pub(crate) struct Streams {
     blocked: Vec<StreamId>,
     /// See [`downloads`].
     excused: Vec<StreamId>,
+    /// Those whose references are to chunks that another stream here holds too.
+    excerpts: std::collections::BTreeSet<StreamId>,
     stall_review: Option<Time>,
     crowds: crowds::Crowds,
     large: large::LargeValues,
@@ -178,6 +182,7 @@ impl Streams {
             channels: BTreeMap::new(),
             blocked: Vec::new(),
             excused: Vec::new(),
+            excerpts: Default::default(),
             stall_review: None,
             crowds: Default::default(),
             large: Default::default(),
@@ -312,6 +317,7 @@ impl Streams {
         self.restart_at(id, Pos::START);
         self.usage.replace(self.streams[id].usage, Usage::default());
         self.streams.remove(id);
+        self.excerpts.remove(&id);
     }
 
     /// The lowest offset that the stream keeps although it has been read.

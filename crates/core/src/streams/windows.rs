@@ -69,6 +69,7 @@ impl Streams {
         let producing = if stream.inbound.is_none() { flowing } else { 0 };
         let catalogued = stream.catalogue.as_ref().map_or(0, |catalogue| catalogue.memory());
         let (memory, paged) = (stream.buffer.memory() + catalogued, stream.buffer.paged_bytes);
+        let unread = if self.excerpts.contains(&id) { unread.min(memory + paged) } else { unread };
         let usage = Usage { memory, paged, catalogued, unread, flowing, producing };
         self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
         self.account_shelf();

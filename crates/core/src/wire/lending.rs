@@ -3,6 +3,7 @@
 use crate::checkpoints::Span;
 use crate::{EngineId, Peer};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Names some bytes for ever: the engine that first lent them, one attempt at one of its streams, and their offset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -111,6 +112,20 @@ pub(crate) enum Note {
     Keep(Box<Loan>),
     /// To that child: the copy is of no more use.
     Forget(ChunkName),
+    /// To a pool's engine: fetch these if you have room, since you may be given the item that reads them. They aren't borrowed.
+    Expect {
+        errand: u64,
+        loans: Vec<Loan>,
+    },
+    /// To that engine: fetch no more of them.
+    Unexpect {
+        errand: u64,
+    },
+    /// To the engine that is given the item instead: this one, on your machine, may have chunks of these engines' logs.
+    Beside {
+        engine: Peer,
+        logs: BTreeSet<(EngineId, u64)>,
+    },
     /// To a child: lend me this, if you have it.
     Claim(ChunkName),
     Claimed {

@@ -289,6 +289,9 @@ fn fill_places(execution: &mut Execution, id: NodeId) {
         if ranking_of(execution, id).is_some_and(|it| it.has_files && it.on_the_way.is_empty()) {
             beyond_width = beyond_width.max(execution.placement.items_kept_to_width(pool_owner(id)) as u64);
         }
+        if ranking_of(execution, id).is_some_and(|it| it.on_the_way.is_empty()) {
+            beyond_width += execution.each(id).places_ahead;
+        }
         let (running, is_held_back) = (running_items(execution, id), execution.is_held_back(id));
         let each = execution.each(id);
         let (end, held) = (each.end(), &mut each.ranking.as_mut().expect("it holds items").held);

@@ -73,7 +73,16 @@ impl Execution {
     fn items_kept_to_width(&mut self, id: NodeId) -> u64 {
         let each = self.each(id);
         let is_last_there = each.in_pool.is_some_and(|number| number + 1 == each.head + each.items.len() as u64);
-        if is_last_there { self.placement.items_kept_to_width(pool_owner(id)) as u64 } else { 0 }
+        if is_last_there { each.places_ahead + self.placement.items_kept_to_width(pool_owner(id)) as u64 } else { 0 }
+    }
+
+    /// The item has reached a named pool.
+    pub(in crate::execution) fn add_places_ahead(&mut self, id: NodeId, number: u64, places: u64) {
+        self.each(id).places_ahead = places;
+        if places > 0 {
+            self.note_item_in_pool(id, number);
+            self.wake(id);
+        }
     }
 
     pub(in crate::execution) fn note_item_in_pool(&mut self, id: NodeId, number: u64) {

@@ -81,6 +81,15 @@ impl Fetches {
         if self.is_in_long_line { 1 << LONG_LINE_DOUBLINGS } else { 1 }
     }
 
+    /// Whether a chunk that a reader will need waits for memory.
+    pub fn has_queued(&self) -> bool {
+        !self.urgent.is_empty() || !self.recalled.is_empty() || !self.ahead.is_empty()
+    }
+
+    pub fn shuns(&self, engine: EngineId) -> bool {
+        self.shunned.contains_key(&engine)
+    }
+
     fn note_answer(&mut self, from: EngineId, now: Time) {
         if let Some(supplier) = self.suppliers.get_mut(&from) {
             (supplier.heard_at, supplier.served_at, supplier.answer_due) = (now, now, None);
@@ -99,6 +108,11 @@ impl Fetches {
 impl Shelf {
     pub fn set_has_room(&mut self, has_room: bool, has_spare_room: bool) {
         (self.fetches.has_room, self.keeping.has_room) = (has_room, has_spare_room);
+    }
+
+    /// For how long an engine that has been asked for chunks has said nothing.
+    pub(super) fn silence_of(&self, engine: EngineId) -> Time {
+        self.fetches.suppliers.get(&engine).map_or(Time::ZERO, |supplier| self.now - supplier.heard_at)
     }
 
     /// Gives the chunk's bytes, or has the stream served again once they are in memory.
@@ -168,6 +182,7 @@ impl Shelf {
         let is_wanted = |it: &Fetches| !it.urgent.is_empty() || !it.recalled.is_empty();
         if is_wanted(&self.fetches) && memory + self.fetches.bytes >= buffer / 16 * 15 {
             self.put_off_copies();
+            self.put_off_expected();
         }
         // A full memory that nothing is about to free must not starve the reader that would.
         while (self.fetches.bytes == 0 && !is_spilling)
@@ -182,13 +197,15 @@ impl Shelf {
                 .or_else(|| self.fetches.recalled.pop_front_if(|_| may_adopt));
             let Some(name) = next else { break };
             if let Some(entry) = self.entries.get(&name).filter(|entry| entry.fetch == Fetch::Queued) {
-                let detour = self.detours.round(entry.holder.id, self.now).filter(|_| entry.shared);
+                let detour = self.detours.round(entry.holder.id, self.now).or(self.expected.copy_of(name));
+                let detour = detour.filter(|_| entry.shared);
                 self.ask(name, detour, if detour.is_none() { Asking::MayRedirect } else { Asking::IfThere });
             }
         }
         if !is_wanted(&self.fetches) {
             self.fetch_copies(memory);
         }
+        self.fetch_expected(memory);
         if !self.fetches.recalled.is_empty() {
             self.fetches.review_soon(self.now);
         }
@@ -342,6 +359,7 @@ impl Shelf {
             self.fetches.doubled_until = now + COMING_MAX * factor * 2 + DOUBT_MEMORY;
         }
         for (engine, name) in late {
+            self.expected.avoid(engine);
             self.fetches.shunned.insert(engine, now + SHUNNING);
             self.pass_over(engine, name);
         }

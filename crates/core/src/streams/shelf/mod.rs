@@ -10,6 +10,7 @@
 mod borrowers;
 mod cached;
 mod detours;
+mod expected;
 mod expiry;
 mod fetching;
 mod lines;
@@ -170,6 +171,7 @@ pub(super) struct Shelf {
     detours: detours::Detours,
     cover: second_copies::Cover,
     keeping: second_copies::Keeping,
+    expected: expected::Expected,
     serving: Serving,
     lines: lines::Lines,
     storage: Storage,
@@ -197,6 +199,7 @@ impl Shelf {
             detours: Default::default(),
             cover: Default::default(),
             keeping: Default::default(),
+            expected: Default::default(),
             serving,
             lines,
             storage,
@@ -211,7 +214,7 @@ impl Shelf {
 
     /// What it takes of the engine's memory.
     pub fn memory(&self) -> u64 {
-        self.storage.memory + self.entries.len() as u64 * self.entry_bytes()
+        self.storage.memory + self.entries.len() as u64 * self.entry_bytes() + self.expected_bytes_in_memory()
     }
 
     pub fn payload_bytes(&self) -> u64 {
@@ -326,6 +329,9 @@ impl Shelf {
             Note::Suspect(engine) => self.on_suspect(engine),
             Note::Keep(loan) => self.on_keep(*loan),
             Note::Forget(name) => self.stop_keeping(name),
+            Note::Expect { errand, loans } => self.on_expect(errand, loans),
+            Note::Unexpect { errand } => self.on_unexpect(errand),
+            Note::Beside { engine, logs } => self.on_beside(engine, logs),
             Note::Claim(name) => self.on_claim(from, name),
             Note::Claimed { name, is_lent: true } => self.on_granted_claim(from, name),
             Note::Claimed { name, is_lent: false } => self.on_refused_claim(from.id, name),
@@ -335,6 +341,7 @@ impl Shelf {
     pub fn on_gone(&mut self, engine: EngineId) {
         self.notes.remove(&engine);
         self.detours.forget(engine);
+        self.expected.avoid(engine);
         self.forget_child(engine);
         self.stop_serving(engine);
         self.stop_fetching_from(engine);
@@ -418,6 +425,7 @@ impl Shelf {
             self.news.push(News::Taken);
         }
         let is_cached = (entry.shared && entry.is_here() && !self.is_closing) || self.keeping.has(name);
+        let is_cached = is_cached || self.expected.is_coming(name);
         if is_referred_to || entry.is_asked_for() || is_cached { self.rank(name) } else { self.remove(name) }
     }
 
