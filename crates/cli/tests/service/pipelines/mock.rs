@@ -26,6 +26,8 @@ pub struct Forge {
     flavour: Flavour,
     pub is_down: bool,
     pub refusals: usize,
+    /// While it is there, each request is counted in it, and waits.
+    pub held: Option<usize>,
     /// It asks for a pause after this many more statuses.
     pub allowance: Option<usize>,
     paused_until: Option<Instant>,
@@ -111,6 +113,8 @@ fn converse(stream: TcpStream, forge: &Mutex<Forge>) -> Option<()> {
     let head = Vec::from_iter(stream.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     let body = length.map_or(Some(Value::Null), |length| serde_json::from_reader(stream.by_ref().take(length)).ok())?;
+    forge.lock().unwrap().held.iter_mut().for_each(|held| *held += 1);
+    eventually("leave to answer", || forge.lock().unwrap().held.is_none().then_some(()));
     let (code, more, json) = head.first().map(|_| forge.lock().unwrap().answer_at_door(&head, body))?;
     write!(stream.get_mut(), "HTTP/1.1 {code} Whatever\r\n{more}connection: close\r\n\r\n{json}").ok()
 }

@@ -134,6 +134,26 @@ fn a_root_gets_a_pipelines_secret_just_if_todays_file_gives_it_to_its_trigger() 
 }
 
 #[test]
+fn a_poll_that_began_before_the_file_changed_gives_a_later_commit_the_new_file() {
+    let mut team = Team::new(Flavour::GitHub, NOTING, "poll = '1h'");
+    team.commit("refs/pull/1/head", &[("pull", "1")]);
+    team.start(&[]);
+    assert_eq!(seen_by(&team, &team.push("main", &[]).1).as_deref(), Some("none"));
+    team.service.kill();
+    // The next poll has a reason to look at `main` again, once the forge has answered.
+    team.commit("main", &[("step", "1")]);
+    team.configure("poll = '1h'\nsecrets = { key = 'file:web.key' }");
+    team.forge().held = Some(0);
+    team.start(&[]);
+    eventually("the poll's question", || team.forge().held.filter(|&held| held > 0));
+    team.configure("poll = '1h'");
+    let commit = team.commit("main", &[("step", "2")]);
+    team.forge().held = None;
+    let id = eventually("its run", || team.runs(&commit).first()?["id"].as_str().map(String::from));
+    assert_eq!(seen_by(&team, &id).as_deref(), Some("none"));
+}
+
+#[test]
 fn a_branch_that_is_no_longer_the_default_one_loses_the_secrets() {
     let mut team = Team::new(Flavour::GitHub, NOTING, "poll = '1h'\nsecrets = { key = 'file:web.key' }");
     team.start(&[]);

@@ -44,8 +44,14 @@ impl Intake {
 
 impl Queue {
     pub async fn follow_hook(self: Arc<Self>, pipeline: Arc<Pipeline>, hint: Hint) -> Result<Started> {
-        let served = Served { queue: self, pipeline };
-        let followed = served.starts().follow(&hint).await;
+        let mut served = Served { queue: self, pipeline };
+        let followed = loop {
+            let followed = served.starts().follow(&hint).await;
+            match served.queue.pipeline_keyed(&served.pipeline.key()) {
+                Some(newer) if followed.is_err() && served.is_outdated() => served.pipeline = newer,
+                _ => break followed,
+            }
+        };
         if followed.is_err() {
             served.queue.pipelines()?.desk(&served.pipeline).failed_hooks.notify_one();
         }
@@ -65,6 +71,11 @@ fn said<T>(result: Result<T>) -> Said<T> {
 impl Served {
     pub fn starts(&self) -> Starts<'_, Self> {
         Starts { world: self, pipeline: &self.pipeline }
+    }
+
+    /// Whether the file has been read anew since its pipeline was taken from it.
+    pub fn is_outdated(&self) -> bool {
+        !self.queue.pipeline_keyed(&self.pipeline.key()).is_some_and(|it| Arc::ptr_eq(&it, &self.pipeline))
     }
 
     async fn with_mirror<T: Send + 'static>(&self, work: impl FnOnce(&Mirror) -> Said<T> + Send + 'static) -> Said<T> {
@@ -141,8 +152,11 @@ impl World for Served {
         said(accepted).map(|_| true)
     }
 
+    /// No commit is judged by a file that had been replaced before it was pushed.
     async fn list(&self, with_pulls: bool) -> Said<Listing> {
-        self.with_mirror(move |mirror| mirror.list(with_pulls)).await
+        let listing = self.with_mirror(move |mirror| mirror.list(with_pulls)).await?;
+        self.queue.reload_pipelines().await;
+        if self.is_outdated() { Err("the service's file has changed meanwhile".into()) } else { Ok(listing) }
     }
 
     async fn open_pulls(&self) -> Said<Vec<PullRequest>> {

@@ -141,6 +141,10 @@ impl Queue {
         self.pipelines.iter().flat_map(Pipelines::all).collect()
     }
 
+    fn pipeline_keyed(&self, key: &str) -> Option<Arc<Pipeline>> {
+        self.all_pipelines().into_iter().find(|pipeline| pipeline.key() == key)
+    }
+
     /// A bad file leaves the pipelines as they were. So does any before the service knows its teams.
     async fn reload_pipelines(self: &Arc<Self>) {
         let (Some(pipelines), Some(teams)) = (&self.pipelines, self.teams.get()) else { return };

@@ -44,13 +44,15 @@ async fn keep_polling(queue: Arc<Queue>) {
 /// Until the pipeline leaves the file.
 async fn look_after(queue: Arc<Queue>, key: String) {
     let Some(pipelines) = &queue.pipelines else { return };
-    let current = || pipelines.all().into_iter().find(|it| it.key() == key);
     // The database may have been restored whenever it is reached anew.
     let (mut connections, mut may_be_restored) = (queue.changes.listen(String::new()), true);
     let (mut is_warm, mut pause, mut complaint) = (false, PAUSE_MIN, None);
-    while let Some(pipeline) = current() {
+    while let Some(pipeline) = queue.pipeline_keyed(&key) {
         let (served, began_at) = (Served { queue: queue.clone(), pipeline: pipeline.clone() }, now());
         let polled = poll(&served, &mut may_be_restored, &mut is_warm).await;
+        if served.is_outdated() {
+            continue;
+        }
         let why = polled.clone().err();
         why.iter().filter(|_| why != complaint).for_each(|why| log!("pipeline {}: {why}", pipeline.name));
         let poll_at = Instant::now() + if why.is_some() { pause.min(pipeline.poll) } else { pipeline.poll };
@@ -60,7 +62,7 @@ async fn look_after(queue: Arc<Queue>, key: String) {
             loop {
                 sleep(TICK.min(pipeline.poll)).await;
                 // A change to the file counts at once.
-                let has_changed = !current().is_some_and(|it| Arc::ptr_eq(&it, &pipeline));
+                let has_changed = served.is_outdated();
                 if has_changed || poll_at <= Instant::now() || due.is_some_and(|due| !(began_at..due).contains(&now()))
                 {
                     break;
