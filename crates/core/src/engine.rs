@@ -6,7 +6,6 @@ use crate::execution::Durations;
 use crate::execution::{self, Execution, OwnSteps, Plans};
 use crate::grace::Grace;
 use crate::placement::Hosts;
-use crate::placement::Remnant;
 use crate::validation::{Validity, require};
 use crate::wire::{Body, FromRoot, ToRoot};
 use crate::{Action, Archive, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
@@ -52,6 +51,17 @@ pub struct Run {
     pub succession: Option<Succession>,
 }
 
+/// What a root is told if another could take the run over while it lives.
+#[derive(Clone, Copy)]
+pub struct Replaceable {
+    /// The first of [`crate::Leases::hold_run_until`].
+    pub held_until: Time,
+    /// Whether it runs any itself.
+    pub has_commands: bool,
+    /// An earlier root that is known to have exited, and so to have no command of its own.
+    pub dead_root: Option<EngineId>,
+}
+
 /// What a root is told by one who starts the run's roots, and sees them end.
 pub struct Succession {
     /// One more than the last root's.
@@ -93,9 +103,14 @@ pub struct Engine {
 impl Engine {
     /// The root's id must leave room for the engines that it numbers after itself, and differ in each incarnation.
     pub fn root(setup: Setup, run: Run, now: Time) -> Result<Self, String> {
+        Self::root_as(setup, run, None, now)
+    }
+
+    /// The same for a root that may be `replaceable`.
+    pub fn root_as(setup: Setup, run: Run, replaceable: Option<Replaceable>, now: Time) -> Result<Self, String> {
         let secrets = Vec::from_iter(run.secrets.values().cloned());
         let (durations, hosts) = (Durations::recall(run.forecast.past()), Hosts::recall(&run.forecast.past().hosts));
-        let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, now)?, setup.me);
+        let ((coordinator, checkpoints), me) = (Coordinator::new(&setup, run, replaceable, now)?, setup.me);
         let mut engine = Self::new(setup, me, Plans::clone(coordinator.plans()), checkpoints, now);
         engine.execution.placement_mut().share_leases(coordinator.leases());
         engine.execution.secrets.learn(&secrets);
@@ -176,6 +191,9 @@ impl Engine {
             self.execution.abandon_stopped_commands();
         }
         self.coordinator.iter_mut().for_each(|coordinator| coordinator.abandon_late_departures());
+        if self.coordinator.as_mut().is_some_and(|coordinator| coordinator.review_hold()) {
+            self.route();
+        }
         self.dispatch(input);
         self.route();
     }
@@ -436,8 +454,8 @@ impl Engine {
                 }
             }
             Directive::SaveLastOutput => self.execution.begin_saving(),
-            Directive::HoldCommands => self.execution.placement_mut().add_remnant(Remnant::EarlierRoot, &[]),
-            Directive::LetCommandsStart => self.execution.placement_mut().remove_remnant(Remnant::EarlierRoot),
+            Directive::HoldCommands(root) => self.execution.placement_mut().add_remnant(root, &[]),
+            Directive::LetCommandsStart(root) => self.execution.placement_mut().remove_remnant(root),
             Directive::CloseJobs(failed) => execution::Jobs::close(&mut self.execution, &failed),
             Directive::StopMain => self.execution.stop_main(),
             Directive::DropProvisionalCheckpoints => self.execution.drop_provisional_checkpoints(),

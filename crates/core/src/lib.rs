@@ -38,7 +38,7 @@ mod wire;
 
 pub use checkpoints::{Digests, checksum};
 pub use critical_path::{CriticalPath, Spent, Stretch, Timeline};
-pub use engine::{Engine, Run, Secrets, Setup, Succession};
+pub use engine::{Engine, Replaceable, Run, Secrets, Setup, Succession};
 pub use io::*;
 pub use masking::{MakeMask, Mask};
 pub use offshoot_fleet::{EngineId, Shortfall};

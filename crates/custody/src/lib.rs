@@ -12,6 +12,7 @@
 
 mod claim;
 mod driver;
+mod hold;
 mod lineage;
 mod pulse;
 mod supervision;
@@ -20,6 +21,7 @@ mod witness;
 
 pub use claim::{Claim, Tenure};
 pub use driver::{Change, Driver, Folder, Outlasted, Service, StartMode};
+pub use hold::{Answer, Certainty, Hold, LOOK_PATIENCE, LOOK_PERIOD, LOOKS_MAX, SIGN_AGE_MAX, Word};
 pub use lineage::{BY_HAND, Bucket, Heir, Lineage, TAKEN_OVER};
 pub use pulse::{PULSE_LIFE, Pulse, Sightings, Silence};
 pub use supervision::supervise;

@@ -78,6 +78,9 @@ struct Arguments {
     /// Have roots ask the orchestrator whether the engines of earlier ones are quiet
     #[arg(long)]
     served: bool,
+    /// Keep the state in a bucket, which is silent at times
+    #[arg(long)]
+    bucket: bool,
     /// Other runs take every place at times, so that a run is parked
     #[arg(long)]
     crowds: bool,
@@ -126,6 +129,7 @@ impl Arguments {
         options.gives_notice = self.notice;
         options.has_stalls = self.stalls;
         options.is_served = self.served;
+        options.has_bucket = self.bucket;
         options.meets_crowds = self.crowds;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));

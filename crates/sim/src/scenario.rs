@@ -129,6 +129,8 @@ pub struct Options {
     pub has_stalls: bool,
     /// Whether most roots are told which earlier ones have exited, and can ask the orchestrator about their engines.
     pub is_served: bool,
+    /// Whether the state is in a bucket, so that a freeze may be a silence of that.
+    pub has_bucket: bool,
     /// Whether other runs take every place at times, so that it may be parked.
     pub meets_crowds: bool,
 }
@@ -148,6 +150,7 @@ impl Default for Options {
             gives_notice: false,
             has_stalls: false,
             is_served: false,
+            has_bucket: false,
             meets_crowds: false,
         }
     }
@@ -189,6 +192,8 @@ pub struct Scenario {
     pub gives_notice: bool,
     pub has_stalls: bool,
     pub is_served: bool,
+    /// Whether the state is in a bucket, so that a freeze may be a silence of that.
+    pub has_bucket: bool,
     /// Whether other runs take every place at times, so that it may be parked.
     pub meets_crowds: bool,
     /// If engines have recorders, and the share of them that have none all the same.
@@ -270,6 +275,7 @@ impl Scenario {
             gives_notice: options.gives_notice,
             has_stalls: options.has_stalls,
             is_served: options.is_served,
+            has_bucket: options.has_bucket,
             meets_crowds: options.meets_crowds,
             has_unmarked_races: options.program.is_some() && text.contains("duplicate: true"),
             cleans_up: text.contains(crate::generate::CLEAN_UP),

@@ -52,6 +52,11 @@ impl Story {
         Self { options: Options { dormancy: true, ..self.options }, ..self }
     }
 
+    /// Its root must keep asking whether the run is its own.
+    pub fn in_bucket(self) -> Self {
+        Self { options: Options { has_bucket: true, ..self.options }, ..self }
+    }
+
     /// Its root may park while other runs hold every place.
     pub fn among_crowds(self) -> Self {
         Self { options: Options { meets_crowds: true, ..self.options }, ..self }

@@ -79,7 +79,8 @@ impl Coordinator {
                         self.failures.follow(&update);
                         checkpoints.apply(update);
                     }
-                    Entry::Orphans(lease) => self.orphans.journalled = lease,
+                    Entry::Orphans(lease) => self.orphans.replay(lease),
+                    Entry::OwnCommands { root, lease } => self.orphans.own_commands = Some((root, lease)),
                     Entry::Suspects { incarnation, roots } => self.orphans.suspects.replay(incarnation, roots),
                     Entry::Machine { incarnation, machine } => {
                         self.orphans.suspects.replay_machine(incarnation, machine)
@@ -155,9 +156,9 @@ impl Coordinator {
         if self.ledger.added_bytes > growth_min {
             let names =
                 self.once.unfinished.iter().map(|(path, name)| Entry::Unfinished(path.clone(), Some(name.clone())));
-            let head = [Entry::Layout(self.layout()), Entry::Orphans(self.orphans.journalled)].into_iter().chain(names);
+            let head = [Entry::Layout(self.layout())].into_iter().chain(self.orphans.entries()).chain(names);
             let head = head.chain(self.images.entries()).chain(self.ledger.request.map(Some).map(Entry::Request));
-            let head = head.chain(self.dormancy.entries()).chain(self.orphans.suspects.entries());
+            let head = head.chain(self.dormancy.entries());
             let records =
                 [vec![Record::in_memory(encode(head))], self.once.records(), execution.checkpoints().records()]
                     .concat();

@@ -9,6 +9,7 @@ mod copy_rate;
 mod dormancy;
 mod ending;
 mod failures;
+mod holding;
 mod images;
 mod ledger;
 mod losses;
@@ -30,10 +31,10 @@ use crate::checkpoints::{CheckpointStore, Path};
 use crate::deadlines::Deadlines;
 use crate::execution::Plans;
 use crate::outbox::Outbox;
-use crate::placement::Leases;
+use crate::placement::{Leases, Remnant};
 use crate::plan::PlanId;
 use crate::wire::{Body, FromRoot, ToRoot, Whereabouts};
-use crate::{Action, Event, MoveReason, Outcome, Peer, Run, Secrets, Settings, Setup, Time};
+use crate::{Action, Event, MoveReason, Outcome, Peer, Replaceable, Run, Secrets, Settings, Setup, Time};
 use bytes::Bytes;
 pub(crate) use ending::LOG_DELIVERY_MAX;
 use ending::Stage;
@@ -72,9 +73,9 @@ pub(crate) enum Directive {
     StopMain,
     /// The program has failed at these steps, so tell of the jobs that had finished.
     CloseJobs(Vec<String>),
-    /// Those of an earlier root may still run.
-    HoldCommands,
-    LetCommandsStart,
+    /// Those of this other root may run.
+    HoldCommands(Remnant),
+    LetCommandsStart(Remnant),
     /// Forget every checkpoint that could be contradicted.
     DropProvisionalCheckpoints,
     /// Stop the root's commands, and hear them out with those of the engines that are departing.
@@ -132,6 +133,7 @@ pub(crate) struct Coordinator {
     /// Until when engines that were given up may still run commands, if `finally` has to wait for that.
     orphans_until: Option<Time>,
     orphans: orphans::Orphans,
+    holding: holding::Holding,
     images: images::Images,
     parking: parking::Parking,
     dormancy: dormancy::Dormancy,
@@ -145,7 +147,12 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     /// Plans the run, and gives the checkpoints that its journal holds.
-    pub fn new(setup: &Setup, run: Run, now: Time) -> Result<(Self, CheckpointStore), String> {
+    pub fn new(
+        setup: &Setup,
+        run: Run,
+        replaceable: Option<Replaceable>,
+        now: Time,
+    ) -> Result<(Self, CheckpointStore), String> {
         let (settings, me) = (setup.settings.clone(), setup.me);
         let mut broker = Broker::new(settings.policy.clone(), quiet_time(settings.lease), me.id, run.seed);
         let ended = standing::recall(run.last_ending.as_ref(), settings.request, run.ended);
@@ -191,6 +198,7 @@ impl Coordinator {
             standing_failure: None,
             failures: Default::default(),
             orphans: orphans::Orphans::new(run.succession),
+            holding: Default::default(),
             images: images::Images::default(),
             parking: parking::Parking::default(),
             dormancy: dormancy::Dormancy::default(),
@@ -204,7 +212,9 @@ impl Coordinator {
         if ended.is_none() {
             coordinator.check_copy_may_publish(&checkpoints)?;
         }
+        let has_inherited = coordinator.inherit_own_commands(replaceable);
         coordinator.outwait_earlier_root();
+        coordinator.begin_hold(replaceable, has_inherited);
         coordinator.inherit_tokens();
         while coordinator.follow_broker() {}
         coordinator.review_patience(false);
@@ -388,12 +398,13 @@ impl Coordinator {
 
     pub fn on_saved(&mut self, id: u64) {
         self.admit_if_saved(id);
+        self.start_if_saved(id);
         self.announce_if_spent(id);
         self.announce_jobs_if_saved(id);
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains(to.id))
         {
-            self.tell(to, receipt);
+            self.give_receipt(to, receipt);
         }
     }
 

@@ -5,6 +5,7 @@
 use super::suspects::Suspects;
 use super::{Coordinator, Directive, Stage};
 use crate::deadlines::Deadlines;
+use crate::placement::Remnant;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{EngineId, JournalOrder, Outcome, Peer, Status, Succession, Time};
@@ -21,7 +22,9 @@ pub(super) struct Orphans {
     awaited: BTreeMap<EngineId, Peer>,
     /// The journal's last [`Entry::Orphans`].
     pub journalled: Option<Time>,
-    /// While that is being saved: its receipt, and the engines that have greeted the root meanwhile, with their pids.
+    /// The journal's last [`Entry::OwnCommands`], if it still counts.
+    pub own_commands: Option<(EngineId, Time)>,
+    /// While either is being saved: its receipt, and the engines that have greeted the root meanwhile, with their pids.
     pub unsaved: Option<(u64, Vec<(Peer, crate::wire::Whereabouts)>)>,
     earlier_until: Option<Time>,
     pub suspects: Suspects,
@@ -29,9 +32,21 @@ pub(super) struct Orphans {
 
 impl Orphans {
     pub fn new(succession: Option<Succession>) -> Self {
-        let (engines, lineages, by_ancestor, awaited, journalled, unsaved, earlier_until) = Default::default();
+        let (engines, lineages, by_ancestor, awaited, journalled, own_commands, unsaved, earlier_until) =
+            Default::default();
         let suspects = Suspects::new(succession);
-        Self { engines, lineages, by_ancestor, awaited, journalled, unsaved, earlier_until, suspects }
+        Self { engines, lineages, by_ancestor, awaited, journalled, own_commands, unsaved, earlier_until, suspects }
+    }
+
+    pub fn replay(&mut self, lease: Option<Time>) {
+        self.journalled = lease;
+        self.own_commands = lease.and(self.own_commands);
+    }
+
+    /// All that a later root must know to outwait this one.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let own = self.own_commands.map(|(root, lease)| Entry::OwnCommands { root, lease });
+        [Entry::Orphans(self.journalled)].into_iter().chain(own).chain(self.suspects.entries())
     }
 
     pub fn are_of_earlier_root(&self) -> bool {
@@ -54,7 +69,7 @@ impl Orphans {
     }
 
     fn are_journalled_but_gone(&self) -> bool {
-        self.journalled.is_some() && self.poll_timeout().is_none()
+        (self.journalled.is_some() || self.own_commands.is_some()) && self.poll_timeout().is_none()
     }
 
     fn at_or_below(&self, engine: EngineId) -> impl Iterator<Item = EngineId> {
@@ -134,7 +149,7 @@ impl Coordinator {
     /// No command of any earlier root is at work.
     pub(super) fn on_quiet(&mut self) {
         if self.orphans.earlier_until.take().is_some() {
-            self.direct(Directive::LetCommandsStart);
+            self.direct(Directive::LetCommandsStart(Remnant::EarlierRoot));
             self.orphans.suspects.clear();
             self.journal_suspects();
         }
@@ -157,7 +172,7 @@ impl Coordinator {
         }
         let Some(lease) = self.orphans.journalled else { return self.orphans.suspects.clear() };
         self.orphans.earlier_until = Some(self.now.saturating_add(lease));
-        self.direct(Directive::HoldCommands);
+        self.direct(Directive::HoldCommands(Remnant::EarlierRoot));
         if let Some(roots) = self.orphans.suspects.earlier() {
             self.send_order(Order::Quiesce { roots: roots.into() });
             self.journal_suspects();
@@ -169,11 +184,16 @@ impl Coordinator {
         let lease = Some(self.settings.lease);
         if self.orphans.journalled < lease {
             self.orphans.journalled = lease;
-            let id = self.outbox.new_id();
-            self.orphans.unsaved = Some((id, Vec::new()));
-            let record = encode([Entry::Orphans(lease)].into_iter().chain(self.orphans.suspects.entries()));
-            self.journal(JournalOrder::Commit { id, record, acks: Vec::new() });
+            self.journal_orphans();
         }
+    }
+
+    /// Gives the receipt.
+    pub(super) fn journal_orphans(&mut self) -> u64 {
+        let id = self.outbox.new_id();
+        self.orphans.unsaved.get_or_insert_default().0 = id;
+        self.journal(JournalOrder::Commit { id, record: encode(self.orphans.entries()), acks: Vec::new() });
+        id
     }
 
     pub(super) fn admit_if_saved(&mut self, id: u64) {

@@ -126,7 +126,7 @@ impl Coordinator {
             is_whole && !report.holds_failure && report.parts.iter().all(|it| is_idle(it) || only_has_items(it))
         });
         let waits = awaits_engine || !unanswered.is_empty();
-        (waits && are_idle && self.is_in_main() && self.once.engines().is_empty())
+        (waits && are_idle && self.is_in_main() && !self.is_unsure() && self.once.engines().is_empty())
             .then(|| reports.into_iter().flat_map(|report| report.parts).collect())
     }
 

@@ -150,7 +150,7 @@ impl Coordinator {
         self.outbox.act(Action::Event(event));
         self.wants.insert((want.parent, want.id), id);
         self.wanters.insert(id, (want.parent, want.id, want.subgraph.clone()));
-        self.ask_broker(Want { id, ..want });
+        self.ask_once_sure(Want { id, ..want });
     }
 
     pub(super) fn on_unwant(&mut self, parent: EngineId, want: u64) {
@@ -175,7 +175,7 @@ impl Coordinator {
                 if let Order::Start { engine, .. } | Order::Dormancy(DormancyOrder::Wake { engine, .. }) = order {
                     self.leases.expect(engine);
                 }
-                self.send_order(order);
+                self.order_once_sure(order);
             }
             Decision::Assign { want, engine } => self.assign(want, engine),
             Decision::Evict { engine } => self.evict(engine),
@@ -449,7 +449,7 @@ impl Coordinator {
         }
         self.give_up(engine, reason);
         subgraphs.iter().for_each(|(subgraph, _)| self.note_restart(subgraph));
-        if charged {
+        if charged && !self.was_unsure_lately() {
             self.charge(engine, reason, subgraphs);
         }
     }

@@ -68,6 +68,11 @@ impl Placement {
         self.has_lapsed_since(time + self.lease_length / 2)
     }
 
+    /// Whether this is a root that has had to hold still, for want of an answer from its store.
+    pub fn was_unsure_since(&self, time: Time) -> bool {
+        self.leases.was_unsure_since(time, self.now)
+    }
+
     /// `busy` says whether this engine has itself made progress since the last beat.
     pub fn beat(&mut self, busy: bool) {
         self.next_beat = self.now + self.beat_interval();
@@ -89,8 +94,8 @@ impl Placement {
             self.outbox.tell_root(ToRoot::Working(working));
         }
         if self.outbox.is_root() {
-            // The guard stops the root's own commands if it freezes.
-            return self.outbox.act(Action::LeaseUntil(self.now + self.lease_length));
+            // The guard stops the root's own commands if it freezes, or may have been replaced.
+            return self.outbox.act(Action::LeaseUntil(self.leases.beat(self.now)));
         }
         if self.leaving && !self.wants.is_empty() {
             self.outbox.tell_root(ToRoot::Leaving);

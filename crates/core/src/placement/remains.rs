@@ -21,6 +21,8 @@ pub(crate) enum Remnant {
     /// Whatever this guest's owner waits for.
     Above(GuestId),
     EarlierRoot,
+    /// It may have replaced this one, or wouldn't know to wait for it.
+    LaterRoot,
 }
 
 #[derive(Debug, Default)]

@@ -56,7 +56,8 @@ impl Placement {
     }
 
     pub fn has_stood_still(&self) -> bool {
-        self.has_lapsed_since(self.now.saturating_sub(self.lease_length * PATIENCE_LEASES))
+        let lately = self.now.saturating_sub(self.lease_length * PATIENCE_LEASES);
+        self.has_lapsed_since(lately) || self.was_unsure_since(lately)
     }
 
     /// A root's own orchestrator dies with it, and could wake nothing.

@@ -36,6 +36,11 @@ pub(crate) enum Entry {
         machine: u64,
     },
     Seams(Vec<Seam>),
+    /// That root's own commands may outlive its fence by this long, unless an `Orphans(None)` follows.
+    OwnCommands {
+        root: crate::EngineId,
+        lease: crate::Time,
+    },
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
@@ -51,8 +56,12 @@ pub fn is_spending(record: &[u8]) -> bool {
 /// Whether a record only says how long the run's engines may outlive its root, and so covers no work.
 pub fn is_lease(record: &[u8]) -> bool {
     !record.is_empty()
-        && decode(record)
-            .all(|entry| matches!(entry, Ok(Entry::Orphans(_) | Entry::Suspects { .. } | Entry::Machine { .. })))
+        && decode(record).all(|entry| {
+            matches!(
+                entry,
+                Ok(Entry::Orphans(_) | Entry::OwnCommands { .. } | Entry::Suspects { .. } | Entry::Machine { .. })
+            )
+        })
 }
 
 /// What must stay of a record if the run goes back to before it. `None` if it can't, since a claimed command may have run.
@@ -67,9 +76,11 @@ pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
             | Entry::Seams(_)
             | Entry::Suspects { .. }
             | Entry::Machine { .. } => {}
-            lasting @ (Entry::Orphans(_) | Entry::Image { .. } | Entry::Spent(_) | Entry::Request(_)) => {
-                kept.push(lasting)
-            }
+            lasting @ (Entry::Orphans(_)
+            | Entry::OwnCommands { .. }
+            | Entry::Image { .. }
+            | Entry::Spent(_)
+            | Entry::Request(_)) => kept.push(lasting),
         }
     }
     Some(encode(kept))

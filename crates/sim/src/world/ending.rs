@@ -85,8 +85,9 @@ impl World<'_> {
             seed: scenario.seed,
         };
         let comeback = self.parking.comeback.take();
+        let replaceable = self.begin_hold();
         self.launch(self.root, |setup, now| {
-            let mut root = Engine::root(setup, run, now)?;
+            let mut root = Engine::root_as(setup, run, replaceable(now), now)?;
             // As with real roots, only one that something will call back may park.
             if scenario.is_served || scenario.meets_crowds {
                 root.allow_parking(comeback);

@@ -68,6 +68,10 @@ impl World<'_> {
             Hazard::Vanish => self.kill(victim, false),
             Hazard::Freeze => {
                 let until = self.outage();
+                if self.scenario.has_bucket && self.dice.percent(70) {
+                    self.silence_store(until);
+                    return Ok(());
+                }
                 if self.scenario.has_stalls && self.dice.percent(40) {
                     let longest = self.scenario.settings.lease / self.dice.one_of([2, 4, 8]);
                     let engines = Vec::from_iter(self.machines.keys().copied());

@@ -253,6 +253,7 @@ impl World<'_> {
             _ => self.trace(format_args!("#{id} > {action:?}")),
         }
         self.leases.acted(id, &action, self.now, skew)?;
+        self.check_hold(id, &action, skew)?;
         self.act(id, action)
     }
 

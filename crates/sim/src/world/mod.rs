@@ -7,6 +7,7 @@ mod command;
 mod commands;
 mod ending;
 mod faults;
+mod holding;
 mod journal;
 mod machine;
 mod network;
@@ -60,6 +61,8 @@ enum Due {
     Ambush(Hazard, EngineId),
     StartRoot,
     CrowdEnds,
+    /// This root looks whether the run is still its own.
+    Look(EngineId),
 }
 
 pub struct World<'a> {
@@ -85,6 +88,7 @@ pub struct World<'a> {
     meddling: Meddling<'a>,
     orchestrator: Orchestrator,
     quiet: quiet::Quiet,
+    holding: holding::Holding,
     parking: parking::Parking,
     storage: Storage,
     journal: Journal,
@@ -138,6 +142,7 @@ impl<'a> World<'a> {
             meddling: Meddling::None,
             orchestrator: Orchestrator::default(),
             quiet: Default::default(),
+            holding: Default::default(),
             storage: Storage::new(scenario.inputs.clone(), scenario.plant == Some(Plant::SwappedPayloads)),
             journal: Journal::default(),
             cache: Cache::default(),
@@ -209,7 +214,7 @@ impl<'a> World<'a> {
     fn step(&mut self) -> Result<bool, Failure> {
         let Some(((time, _), due)) = self.agenda.pop_first() else { return Ok(false) };
         self.now = time;
-        if matches!(*due, Due::On(_, Task::Timer(_)) | Due::Runner(_, RunnerTask::Timer(_))) {
+        if matches!(*due, Due::On(_, Task::Timer(_)) | Due::Runner(_, RunnerTask::Timer(_)) | Due::Look(_)) {
             self.timers_in_a_row += 1;
         } else {
             (self.steps, self.timers_in_a_row) = (self.steps + 1, 0);
@@ -228,6 +233,7 @@ impl<'a> World<'a> {
             Due::Ambush(hazard, victim) => self.spring(hazard, victim)?,
             Due::StartRoot => self.start_root()?,
             Due::CrowdEnds => self.end_crowd(),
+            Due::Look(root) => self.look_for_fence(root)?,
         }
         self.answer_if_quiet()?;
         self.storage.lock().failure.take().map_or(Ok(true), Err)

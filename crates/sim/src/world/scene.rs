@@ -313,6 +313,11 @@ impl<'a> Scene<'a> {
         must(self.world.inflict(hazard, engine));
     }
 
+    /// For this long the root has no answer to whether the run is its own. Its state must be in a bucket.
+    pub fn silence_store_ms(&mut self, milliseconds: u64) {
+        self.world.silence_store(self.now() + Time::from_millis(milliseconds));
+    }
+
     /// Engines that are running stay.
     pub fn set_capacity(&mut self, places: u64) {
         self.world.weather.capacity = Some(places);

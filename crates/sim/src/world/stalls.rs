@@ -41,13 +41,18 @@ impl World<'_> {
     pub(super) fn renew(&mut self, id: EngineId, task: LeaseTask) -> Checked {
         self.trace(format_args!("#{id} < beside the core: {task:?}"));
         let (leases, skew) = (self.machines[&id].core.leases(), self.machines[&id].skew);
-        let Renewals { messages, until } = match &task {
+        let renewals = match &task {
             LeaseTask::Message(from, message) => leases.handle(self.now + skew, *from, message),
             LeaseTask::Timer => leases.tick(self.now + skew),
         };
         if matches!(task, LeaseTask::Timer) {
             self.set_lease_timer(id);
         }
+        self.carry_out(id, renewals)
+    }
+
+    pub(super) fn carry_out(&mut self, id: EngineId, Renewals { messages, until }: Renewals) -> Checked {
+        let skew = self.machines[&id].skew;
         let sends = messages.into_iter().map(|(to, message)| Action::Send { to, message });
         until.map(Action::LeaseUntil).into_iter().chain(sends).try_for_each(|it| self.check_and_act(id, it, skew))
     }

@@ -18,6 +18,7 @@ mod giving_way;
 mod gpus;
 mod guessing;
 mod hidden_readers;
+mod holding_still;
 mod jammed_pools;
 mod jobs;
 mod linking;

@@ -23,6 +23,7 @@ impl Execution {
                 "SIGKILL has ended it too often, which is never a result. Its machine may be short of memory. If the \
                  command kills itself, as `kill -KILL $$` does, have it exit with a status instead",
             ),
+            CommandOutcome::Lost if self.placement.was_unsure_since(created_at) => return outcome,
             CommandOutcome::Lost if !is_interrupted && !self.placement.has_lapsed_since(created_at) => (
                 1,
                 "its engine has lost it too often. It, or something else on that machine, may be killing the guard \

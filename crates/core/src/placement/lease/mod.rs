@@ -41,6 +41,10 @@ const CORE_LATENESS_A_LEASE: u32 = 32;
 const STUCK_LEASES: u32 = 3;
 const STUCK_TIME_MIN: Time = Time::from_secs(30);
 
+/// A root is *unsure* once less than this share of a lease is left of its hold on the run. Its guard and its engines stop
+/// their commands a little early.
+const UNSURE_A_LEASE: u32 = 8;
+
 /// What is to be done at once.
 #[derive(Debug, Default)]
 #[must_use]
@@ -63,6 +67,10 @@ struct Book {
     held: Option<Held>,
     /// See [`Leases::hold_run_until`].
     root_expiry: Time,
+    /// When the root was last made sure again.
+    unsure_until: Option<Time>,
+    /// A lease after the last beat of the root's core.
+    beat_expiry: Time,
     children: Children,
     /// Only the root's has any engines.
     tree: Tree,
@@ -80,6 +88,10 @@ struct Terms {
 impl Book {
     fn terms(&self, now: Time) -> Terms {
         Terms { now, lease: self.lease, limit: self.held.as_ref().map_or(self.root_expiry, Held::expiry) }
+    }
+
+    fn is_unsure(&self, now: Time) -> bool {
+        self.root_expiry.saturating_sub(now) < self.lease / UNSURE_A_LEASE
     }
 
     fn vouches(&self) -> bool {
@@ -168,18 +180,40 @@ impl Leases {
         }
     }
 
-    /// On the root. No grant will outlast this time, at which another root may start commands.
+    /// On the root. Neither a grant nor a command of its own will outlast this time, at which another root may start
+    /// commands. The core needs a tick if it [was unsure](Self::is_unsure).
     pub fn hold_run_until(&self, now: Time, expiry: Time) -> Renewals {
         let (book, mut renewals) = (&mut *self.book(), Renewals::default());
+        if book.is_unsure(now) {
+            book.unsure_until = Some(now);
+        }
         book.root_expiry = expiry;
+        renewals.until = Some(expiry.min(book.beat_expiry));
         let terms = book.terms(now);
         renewals.send(book.children.answer_all(terms).chain(book.tree.answer_all(terms)));
         renewals
+    }
+
+    /// Whether this is a root whose hold on the run is over, or nearly.
+    pub fn is_unsure(&self, now: Time) -> bool {
+        self.book().is_unsure(now)
     }
 }
 
 /// For the core.
 impl Leases {
+    pub(crate) fn was_unsure_since(&self, time: Time, now: Time) -> bool {
+        let book = self.book();
+        book.is_unsure(now) || book.unsure_until >= Some(time)
+    }
+
+    /// On the root, whose core is at work. Gives the time until which its own commands may run.
+    pub(crate) fn beat(&self, now: Time) -> Time {
+        let mut book = self.book();
+        book.beat_expiry = book.beat_expiry.max(now + book.lease);
+        book.beat_expiry.min(book.root_expiry)
+    }
+
     pub(crate) fn of_root(lease: Time) -> Self {
         Self::new(lease, None)
     }
@@ -193,6 +227,8 @@ impl Leases {
             lease,
             held,
             root_expiry: Time::MAX,
+            unsure_until: None,
+            beat_expiry: Time::ZERO,
             children: Children::default(),
             tree: Tree::default(),
         })))
