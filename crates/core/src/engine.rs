@@ -548,6 +548,9 @@ impl Engine {
             }
             _ if self.life == Life::Over => {}
             _ if matches!(self.life, Life::ShuttingDown(_)) && !serves_log(&action) => {}
+            Action::Command { id, order } if let Some(coordinator) = &mut self.coordinator => {
+                self.actions.extend(coordinator.command_once_sure(id, order));
+            }
             action => {
                 if let Action::Send { to, .. } = action {
                     self.execution.placement_mut().note_peer(to);

@@ -4,8 +4,7 @@
 
 use super::{Coordinator, Directive};
 use crate::placement::Remnant;
-use crate::wire::FromRoot;
-use crate::{Action, Peer, Replaceable};
+use crate::{Action, CommandOrder, Replaceable};
 use offshoot_fleet::{DormancyOrder, Order, Want};
 
 /// An engine that the root's doubt has stopped is given up within a lease, and its parent's word may take as long.
@@ -25,7 +24,8 @@ pub(super) struct Holding {
 struct PutOff {
     wants: Vec<Want>,
     starts: Vec<Order>,
-    claims: Vec<(Peer, FromRoot)>,
+    /// All orders from the first that would start a command.
+    commands: Vec<Action>,
 }
 
 impl Coordinator {
@@ -66,17 +66,17 @@ impl Coordinator {
         if has_changed && must_hold {
             self.direct(Directive::HoldCommands(Remnant::LaterRoot));
         } else if has_changed {
-            // The guard may not have heard yet, and would refuse what starts now.
-            self.outbox.act(Action::LeaseUntil(self.leases.beat(self.now)));
             self.direct(Directive::LetCommandsStart(Remnant::LaterRoot));
         }
         if is_unsure {
             self.holding.put_off.get_or_insert_default();
-        } else if let Some(PutOff { mut wants, starts, claims }) = self.holding.put_off.take() {
+        } else if let Some(PutOff { mut wants, starts, commands }) = self.holding.put_off.take() {
+            // The guard may not have heard yet.
+            self.outbox.act(Action::LeaseUntil(self.leases.beat(self.now)));
+            commands.into_iter().for_each(|action| self.outbox.act(action));
             wants.retain(|want| self.wanters.contains_key(&want.id));
             wants.into_iter().for_each(|want| self.ask_broker(want));
             starts.into_iter().for_each(|order| self.send_order(order));
-            claims.into_iter().for_each(|(to, receipt)| self.tell(to, receipt));
         }
         has_changed
     }
@@ -110,11 +110,14 @@ impl Coordinator {
         self.send_order(order);
     }
 
-    /// A `once` command that its guard refused would be lost.
-    pub(super) fn give_receipt(&mut self, to: Peer, receipt: FromRoot) {
+    /// The guard would refuse even what prepares a command. Gives an order back if it needn't wait.
+    pub fn command_once_sure(&mut self, id: u64, order: CommandOrder) -> Option<Action> {
+        let starts = matches!(order, CommandOrder::Spawn(_) | CommandOrder::Go);
+        let action = Action::Command { id, order };
         match &mut self.holding.put_off {
-            Some(put_off) if matches!(receipt, FromRoot::Claimed { .. }) => put_off.claims.push((to, receipt)),
-            _ => self.tell(to, receipt),
+            Some(put_off) if starts || !put_off.commands.is_empty() => put_off.commands.push(action),
+            _ => return Some(action),
         }
+        None
     }
 }

@@ -404,7 +404,7 @@ impl Coordinator {
         if let Some((to, receipt)) = self.receipts.remove(&id)
             && (self.members.contains_key(&to.id) || self.departing.contains(to.id))
         {
-            self.give_receipt(to, receipt);
+            self.tell(to, receipt);
         }
     }
 

@@ -59,6 +59,8 @@ impl World<'_> {
     pub(super) fn check_hold(&self, id: EngineId, action: &Action, skew: Time) -> Checked {
         let Some(until) = self.holding.until.filter(|_| id >= self.root) else { return Ok(()) };
         let (time, summary) = match action {
+            // An adoption may give one that is already over.
+            Action::LeaseUntil(time) if *time <= self.now + skew => return Ok(()),
             Action::LeaseUntil(time) => (time.saturating_sub(skew), "a lease beyond the root's own"),
             Action::Order(Order::Start { .. }) => (self.now, "an engine is ordered that could get no lease"),
             _ => return Ok(()),
