@@ -1,16 +1,11 @@
 # item-durations-pass-memory
 
-Status: open
+Status: fixed
 Class: B
 Group: 9
-Summary: The root keeps a sample of each finished item of any `each` that has a command in it, for up to 32 steps of 20,000 items, and outside its budget. With steps in a row, and no cache that could use the samples, it takes about 100 MiB at --memory 64MiB. The items here skip their command only to save time. 0.4.0 stays under 45 MiB.
 
-- **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
-- **Harm:** Memory: 101 MiB at `--memory 64MiB`
-- **Takes:** Plain use, of about 400,000 items or more
-- **Promise:** Promise 3
-- **Showed:** 5 of 5
-- **In 0.4.0:** No: 41 MiB
-- **Cause:** `core/execution/durations.rs:76` keeps up to 640,000 samples, uncharged, even with no cache
-- **Fix:** Charge them, and stop at a share of the budget
-- **Test.** `checks/open-bugs/tests/item-durations-pass-memory`.
+- **Found by** a model, on 0.5.0. 32 steps of 20,000 items took the root to 101 MiB at `--memory 64MiB`.
+- **Cause.** It kept the length of up to 640,000 items, outside the budget.
+- **Fix.** They are charged, and get an eighth of the memory for work. An earlier run's get half of that.
+- **Cost.** A run notes the lengths of about 60,000 items at 256 MiB, and 11,000 at 64. It uses those of 150,000 and 28,000. Other items start in input order.
+- **Test.** `lengths_keep_to_their_share_whatever_an_earlier_run_left`.

@@ -1,15 +1,10 @@
 # many-large-patterns
 
-Status: open
+Status: fixed
 Class: B
 Group: 9
-Summary: Hundreds of items at once, each with a large regular expression of its own, can slow a run so much that its root doesn't answer `status` for over 30 s.
 
-- **Found by** a model, testing filters in items.
-- **How it shows.** With `--memory 64MiB`, on a loaded machine, this hadn't ended after 55 s, and `status` then got no answer in 30 s:
-  `range(200) | each(n => range(200) | filter(i => matches(pad(i, 8), "^\\w\{5\}{pad(n, 3)}$")) | count(), width: 200) | to_json() | write("o")`.
-  That was so before [the catalogue](../many-filters.md) too. Over a shared stream of 200 files it is now the same, at 35 MiB. Before, that
-  form answered, but took 101 MiB. With 10 files it ends, and is right.
-- **Likely cause.** A pattern that there is no room to [keep](regex-per-item-memory.md) is compiled again for each step, and a short step runs
-  on the engine's own thread. It wasn't profiled.
-- **Test.** None yet.
+- **Found by** a model. 200 items that each filtered 200 numbers by a pattern of their own, `"^\\w\{5\}{pad(n, 3)}$"`, hadn't ended after 55 s, and `status` got no answer.
+- **Cause.** Not the lack of room that was guessed. Only a literal or a variable counted as a known pattern, so one that was put together was compiled for every call: 40,000 times, on the engine's own thread.
+- **Fix.** A pattern that doesn't depend on the lambda's parameters is worked out and compiled once. The run took 0.5 s of processor time and 38 MiB, where it had been stopped after 68 s.
+- **Test.** `a_pattern_that_is_made_of_known_values_is_compiled_with_its_lambda`.

@@ -94,8 +94,8 @@ pub(crate) struct Budget {
     pub results: Account,
     /// Those of what is on disk, which count as tables.
     indexes: Account,
-    /// The spool's part of that.
-    pub page_index: Charge,
+    /// The part of that which isn't the checkpoints'.
+    pub other_indexes: Charge,
     /// Values, and what built-ins can't do without.
     pub held: Account,
     /// The cache's look-ups under way. They end once their readers move, so they only hold later work back.
@@ -121,7 +121,7 @@ impl Budget {
             work_bytes,
             held_bytes_max,
             frames,
-            page_index: indexes.charge(0),
+            other_indexes: indexes.charge(0),
             indexes,
             tables,
             lineage,
@@ -205,9 +205,9 @@ impl Budget {
         self.frames.bytes() < self.limit(rank) / 2 && self.may_keep(0, rank, stream_bytes)
     }
 
-    /// Whether finished work should give its frames up.
+    /// Whether finished work should give its frames up. It does so before streams lose much of their buffer.
     pub fn is_short_of_frames(&self) -> bool {
-        self.frames.bytes() > self.beside_tables(self.work_bytes / 4)
+        self.frames.bytes() > self.beside_tables(self.work_bytes / 4) || self.buffer_bytes() < self.buffer_bytes / 4 * 3
     }
 
     /// Steps always have a small share, however much is kept.

@@ -29,11 +29,6 @@ fn hash(value: View<'_>) -> Option<u64> {
     }
 }
 
-fn is_about_file(expr: &Expr, captured: &[Value]) -> bool {
-    matches!(*expr, Expr::Var(at) if at as usize >= captured.len())
-        || expr.children().into_iter().any(|child| is_about_file(child, captured))
-}
-
 /// Leaves the file as the only variable, so that different items' keys can be compared.
 fn fill_in(expr: &mut Expr, captured: &[Value]) {
     match *expr {
@@ -47,8 +42,8 @@ impl Key {
         let (key, wanted) = match condition {
             // Only what is evaluated first, since anything before it might have failed.
             Expr::Binary(BinaryOp::And, first, _) => return Self::of(first, captured, value_bytes_max),
-            Expr::Binary(BinaryOp::Equal, a, b) if !is_about_file(b, captured) => (a, b),
-            Expr::Binary(BinaryOp::Equal, a, b) if !is_about_file(a, captured) => (b, a),
+            Expr::Binary(BinaryOp::Equal, a, b) if !b.has_variable_from(captured.len()) => (a, b),
+            Expr::Binary(BinaryOp::Equal, a, b) if !a.has_variable_from(captured.len()) => (b, a),
             _ => return None,
         };
         let wanted = match eval(wanted, captured, value_bytes_max).ok()? {

@@ -382,7 +382,7 @@ impl Driver {
                 wiring.runner.extend_lease(time);
             }
             Action::WritePage { page, pieces } => tasks.push(self.task(move |spool| write_page(spool, page, pieces))),
-            Action::ReadPage { page } => tasks.push(self.task(move |spool| read_page(spool, page))),
+            Action::ReadPage { page, part } => tasks.push(self.task(move |spool| read_page(spool, page, &part))),
             Action::DropPages { pages } => {
                 let files = Vec::from_iter(pages.into_iter().flat_map(|page| self.0.spool.forget(page)));
                 if !files.is_empty() {
@@ -423,9 +423,9 @@ impl Wiring {
     }
 }
 
-fn read_page(spool: &Spool, page: u64) -> [Input; 2] {
+fn read_page(spool: &Spool, page: u64, part: &offshoot_core::PagePart) -> [Input; 2] {
     let mut digests = Digests::default();
-    let pieces = spool.read(page, &mut digests);
+    let pieces = spool.read(page, part, &mut digests);
     [Input::Digests(digests), Input::PageRead { page, pieces }]
 }
 

@@ -60,6 +60,12 @@ impl Expr {
         children!(self, iter, as_ref)
     }
 
+    /// Whether it uses any variable but those before this one.
+    pub fn has_variable_from(&self, first: usize) -> bool {
+        matches!(*self, Self::Var(at) if at as usize >= first)
+            || self.children().into_iter().any(|child| child.has_variable_from(first))
+    }
+
     pub fn children_mut(&mut self) -> Vec<&mut Self> {
         children!(self, iter_mut, as_mut)
     }

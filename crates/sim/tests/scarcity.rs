@@ -185,3 +185,39 @@ fn a_pool_does_not_replace_an_engine_that_has_gone_for_lack_of_children() {
 fn what_is_retained_outlasts_a_producer_that_was_stopped_short() {
     assert_passes(961_018_823);
 }
+
+#[test]
+fn data_that_lies_on_other_engines_takes_none_of_the_spool() {
+    story(
+        r#"
+        let workers = pool(size: 8)
+        let built = range(80) | each(n => exec(["build{n}", "prelude=1000", "differs_from=0", "works_ms=50"]) on workers, width: 8)
+        built.stdout | exec(["pack"], after: [built.status | count()]) on engine() | count() | to_json() | write("data")
+        "#,
+    )
+    .with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.copy_bytes_a_worked_second, limits.lend_bytes_min, limits.chunk_bytes_max) = (1, 4, 500);
+        (limits.buffer_bytes, limits.window_bytes_max, it.weather.spool_bytes) = (32_000, 1000, Some(32_000));
+    })
+    .tell(|run| _ = run.await_ending(Status::Succeeded));
+}
+
+#[test]
+fn quick_commands_do_not_run_far_ahead_of_their_large_outputs() {
+    const BYTES: usize = 4000;
+    story(&format!(
+        r#"
+        range(120) | each(n => exec(["build{{n}}", "prelude={BYTES}"]) on pool(size: 2), width: 2) | write("data")
+        "#
+    ))
+    .with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.chunk_bytes_max, limits.window_bytes_max, it.timing.bulk) = (2000, 8000, Duration::from_millis(20));
+    })
+    .tell_once(|run| {
+        run.until(|run| run.starts("build100") == 1);
+
+        assert!(run.staged("data") > 80 * BYTES, "{} items are saved", run.staged("data") / BYTES);
+    });
+}

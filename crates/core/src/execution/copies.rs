@@ -6,6 +6,7 @@
 //! only it read: they never run again, and the replay takes the producer's place.
 
 use super::frame::Frame;
+use super::memory::SpareCopies;
 use super::node::Node;
 use super::stamping::replay_argument;
 use super::{Execution, FrameId, NodeId, Parent, Producer, State};
@@ -294,8 +295,10 @@ impl Execution {
             let sets = || sets.iter().filter(|(is_command, _)| *is_command || !only_commands);
             (0..plan.standing).map(|step| sets().any(|(_, set)| set[step])).collect()
         };
-        if !self.try_copies(frame, &plan, together(true)) && !self.try_copies(frame, &plan, together(false)) {
-            sets.into_iter().rev().for_each(|(_, set)| _ = self.try_copies(frame, &plan, set));
+        let may_wait = !self.is_winding_up();
+        let mut try_copies = |set| self.try_copies(frame, &plan, set, may_wait);
+        if !try_copies(together(true)) && !try_copies(together(false)) {
+            sets.into_iter().rev().for_each(|(_, set)| _ = try_copies(set));
         }
     }
 
@@ -314,7 +317,9 @@ impl Execution {
             let (plan, nodes) = (self.frames[id].plan.clone(), &self.frames[id].nodes);
             let is_open = |&node: &NodeId| !self.nodes[node].frozen && !self.is_group_closed(node);
             let set: Vec<bool> = nodes.iter().map(is_open).collect();
-            if !self.members(id, &set).any(|node| self.has_unsettled_input(node)) && self.try_copies(id, &plan, set) {
+            if !self.members(id, &set).any(|node| self.has_unsettled_input(node))
+                && self.try_copies(id, &plan, set, false)
+            {
                 return true;
             }
         }
@@ -343,7 +348,7 @@ impl Execution {
     }
 
     /// Starts the copies that committing a set of steps takes, if they are worth it. Says whether they are.
-    fn try_copies(&mut self, frame: FrameId, plan: &Plan, set: Vec<bool>) -> bool {
+    fn try_copies(&mut self, frame: FrameId, plan: &Plan, set: Vec<bool>, may_wait: bool) -> bool {
         let members: Vec<NodeId> = self.members(frame, &set).collect();
         let stream = |wire: WireId| self.frames[frame].streams[wire as usize];
         let mut wires = plan.wires_leaving(&set);
@@ -361,10 +366,15 @@ impl Execution {
             && self.is_few_for(bytes, worked)
             && (!self.is_winding_up() || worked >= super::winding_up::WORK_MIN)
             && bulky().all(|wire| self.streams.holds_all(stream(wire)) && !feeds_only_sinks(wire));
-        if is_worth_it {
+        if is_worth_it && may_wait && bytes > 0 && !SpareCopies::have_room(self) {
+            self.consider_copies_later(frame);
+        } else if is_worth_it {
             for wire in wires {
-                let is_inline = self.streams.whole(self.frames[frame].streams[wire as usize]).is_some();
-                self.add_copy(frame, wire, is_inline, false);
+                let stream = self.frames[frame].streams[wire as usize];
+                self.add_copy(frame, wire, self.streams.whole(stream).is_some(), false);
+                if let Some(store) = self.frames[frame].copies[&wire].store.filter(|_| may_wait) {
+                    SpareCopies::add(self, store, self.streams.head(stream).offset);
+                }
             }
             members.into_iter().for_each(|id| self.commit_soon(id));
         }

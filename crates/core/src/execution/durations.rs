@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// Of one `each`. With more, the last few to end hardly matter.
 pub(super) const ITEMS_MAX: usize = 20_000;
 const STEPS_MAX: usize = 32;
+/// What an item of this run takes, and one of an earlier run.
+const SEEN_BYTES: u64 = 160;
+const EARLIER_BYTES: u64 = 32;
 /// Input order is kept unless it takes this many times as long as the longest first.
 const GAIN_MIN: f64 = 1.03;
 /// Shorter items differ by chance, and gain more by being sent ahead.
@@ -74,6 +77,8 @@ pub(crate) struct Durations {
     earlier: Earlier,
     estimates: BTreeMap<String, Arc<Estimates>>,
     seen: BTreeMap<String, BTreeMap<Vec<u64>, Sample>>,
+    bytes: u64,
+    is_full: bool,
 }
 
 fn makespan(lengths: &[u32], slots: usize) -> f64 {
@@ -92,6 +97,32 @@ impl Durations {
     pub(super) fn add_earlier(&mut self, earlier: Earlier) {
         self.estimates.extend(earlier.iter().filter_map(|(name, it)| Some((name.clone(), Estimates::new(it)?.into()))));
         self.earlier.extend(earlier);
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        self.bytes = self.earlier_bytes() + self.seen.values().map(|it| it.len() as u64 * SEEN_BYTES).sum::<u64>();
+    }
+
+    fn earlier_bytes(&self) -> u64 {
+        self.earlier.values().map(|it| it.len() as u64 * EARLIER_BYTES).sum()
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Lengths only save time, so no more are noted. Earlier runs get half, and their steps with the most items go first.
+    pub(super) fn keep_within(&mut self, bytes: u64) {
+        while self.bytes > bytes / 2
+            && self.earlier_bytes() > bytes / 2
+            && let Some(name) = self.earlier.keys().max_by_key(|&name| self.earlier[name].len()).cloned()
+        {
+            self.earlier.remove(&name);
+            self.estimates.remove(&name);
+            self.recount();
+        }
+        self.is_full = self.bytes >= bytes;
     }
 
     /// For the delegate of the hand-off that has this name.
@@ -107,18 +138,22 @@ impl Durations {
     }
 
     pub(super) fn has_room_for(&self, name: &str) -> bool {
-        self.seen.get(name).map_or(self.seen.len() < STEPS_MAX, |samples| samples.len() < ITEMS_MAX)
+        !self.is_full && self.seen.get(name).map_or(self.seen.len() < STEPS_MAX, |samples| samples.len() < ITEMS_MAX)
     }
 
     pub(super) fn note(&mut self, name: &str, numbers: Vec<u64>, sample: Sample) {
         if self.has_room_for(name) {
-            let known = self.seen.entry(name.into()).or_default().entry(numbers).or_insert(sample);
+            let known = self.seen.entry(name.into()).or_default().entry(numbers).or_insert_with(|| {
+                self.bytes += SEEN_BYTES;
+                sample
+            });
             *known = if sample.milliseconds.is_some() { sample } else { *known };
         }
     }
 
     pub(super) fn take_seen(&mut self) -> Option<Seen> {
         let seen = std::mem::take(&mut self.seen).into_iter().map(|(name, samples)| (name, Vec::from_iter(samples)));
+        self.recount();
         Some(Seen::from_iter(seen)).filter(|seen| !seen.is_empty())
     }
 
@@ -171,5 +206,24 @@ impl Durations {
             let seen = samples.values().filter_map(|sample| Some((sample.key, length(sample)?)));
             past.items.insert(name.clone(), seen.chain(unseen).take(ITEMS_MAX).collect());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lengths_keep_to_their_share_whatever_an_earlier_run_left() {
+        const SHARE: u64 = 1 << 20;
+        let step = |items: u32| Vec::from_iter((0..items).map(|key| (key, 5)));
+        let mut durations = Durations::default();
+        durations.add_earlier([("large".into(), step(20_000)), ("small".into(), step(100))].into());
+        for number in 0..20_000 {
+            durations.keep_within(SHARE);
+            durations.note("small", vec![number], Sample { key: 0, milliseconds: Some(1), host: None });
+        }
+        assert!(durations.estimates("large").is_none() && durations.estimates("small").is_some());
+        assert!((SHARE / 2..=SHARE).contains(&(durations.seen["small"].len() as u64 * SEEN_BYTES)));
     }
 }

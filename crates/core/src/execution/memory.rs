@@ -1,5 +1,9 @@
 //! Has steps ask the budget, keeps those that it refuses waiting, and makes room for them.
 
+mod spare_copies;
+
+pub(super) use spare_copies::SpareCopies;
+
 use super::node::outcome;
 use super::{Execution, FrameId, NodeId, Parent};
 use crate::Time;
@@ -25,6 +29,8 @@ pub(super) const LOOK_UP_BYTES: u64 = 384 << 10;
 /// An engine is busy with this many jobs, and crowded if streams then get less than this part of a whole chunk.
 const BUSY_JOBS: u64 = 8;
 const CROWDED_CHUNK_PARTS: u64 = 4;
+/// The lengths of items get one of these parts of the memory for work.
+const DURATIONS_PARTS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Queue {
@@ -67,6 +73,7 @@ pub(super) struct Waiters {
     /// Whether the run's events come faster than they can be written.
     pub do_events_lag: bool,
     was_out_of_tables: bool,
+    spare_copies: SpareCopies,
 }
 
 impl Waiters {
@@ -124,7 +131,8 @@ impl Execution {
 
     /// Indexes grow without asking, so the run ends once they have taken all that there is.
     pub(super) fn review_tables(&mut self) {
-        self.budget.page_index.set(self.streams.page_index_bytes());
+        self.durations.keep_within(self.limits.work_bytes / DURATIONS_PARTS);
+        self.budget.other_indexes.set(self.streams.index_bytes() + self.durations.bytes());
         let is_out = self.budget.is_out_of_tables();
         if !std::mem::replace(&mut self.waiters.was_out_of_tables, is_out) && is_out {
             let message = format!(
@@ -186,6 +194,9 @@ impl Execution {
     /// Whether an `each` that has items should start another now. If not, it runs again when it should. More items
     /// wouldn't make a busy engine faster: they would take smaller steps, and push one another out to disk.
     pub(super) fn ask_to_add_item(&mut self, id: NodeId) -> bool {
+        if self.is_swamped(id) {
+            return false;
+        }
         let must_wait = self.is_too_busy_for_item(id);
         if must_wait {
             self.wait_in(Queue::Items, id, 0);

@@ -231,7 +231,7 @@ impl Execution {
         let outbox = || Outbox::new(setup.me, root);
         let budget = Budget::new(&setup.settings.limits, checkpoints.account(), checkpoints.indexes());
         Self {
-            streams: Streams::new(outbox(), &setup.settings, now),
+            streams: Streams::new(outbox(), &setup.settings, checkpoints.archive(), now),
             placement: Placement::new(outbox(), &setup.settings, now),
             outbox: outbox(),
             checkpoints,

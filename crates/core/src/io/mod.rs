@@ -5,6 +5,7 @@ mod finished;
 mod hashing;
 mod job;
 mod outcome;
+mod page_part;
 mod report;
 mod settings;
 mod tapes;
@@ -16,6 +17,7 @@ pub use hashing::Hashing;
 pub use job::{Job, JobDone};
 pub(crate) use job::{Reserved, Stepped, Unstarted, Work};
 pub use outcome::{Comeback, FailedStep, FailureKind, MainEnding, Outcome, Parked};
+pub use page_part::PagePart;
 pub use report::{
     Awaited, CommandEnding, Delay, Dependency, EngineReport, Event, MoveReason, Origin, Part, Reply, Request, Status,
     Wait, Waited,
@@ -65,7 +67,7 @@ pub enum Input {
         page: u64,
         saved: bool,
     },
-    /// `None` if the page is missing or damaged.
+    /// Those that were asked for, or `None` if the page is missing or damaged.
     PageRead {
         page: u64,
         pieces: Option<Vec<Piece>>,
@@ -150,6 +152,7 @@ pub enum Action {
     },
     ReadPage {
         page: u64,
+        part: PagePart,
     },
     DropPages {
         pages: Vec<u64>,

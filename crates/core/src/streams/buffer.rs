@@ -85,14 +85,25 @@ impl Cell {
     }
 }
 
+/// A part of a page that starts where a piece does.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stretch {
+    pub start: Pos,
+    pub end: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Page {
     pub id: u64,
+    /// Of the pieces that were written.
+    bytes: u64,
     pub start: Pos,
     /// It may have been written with more.
     pub end: Pos,
     /// Present while it is being written, and while readers are inside it.
     pub cells: Option<VecDeque<Cell>>,
+    /// Whether those are only of some stretches.
+    pub is_partial: bool,
     /// False while it is being written, and for good if that failed.
     pub saved: bool,
     pub loading: bool,
@@ -103,21 +114,52 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// Its cells, given the pieces that were written, and where those end.
-    pub fn cells_of(&self, pieces: Vec<Piece>, digests: &mut crate::Digests) -> (VecDeque<Cell>, Pos) {
-        let (mut pieces, mut far, mut start) = (pieces.into_iter(), self.far.iter().peekable(), self.start);
-        let mut holes = self.holes.iter().peekable();
-        let next = || {
-            while let Some(hole) = holes.next_if(|hole| hole.start == start) {
-                start = hole.end;
+    /// The cells of some stretches, given the pieces of their [ranges](Self::ranges_of). `None` if some are lacking.
+    pub(super) fn cells_of(
+        &self,
+        stretches: &[Stretch],
+        pieces: Vec<Piece>,
+        digests: &mut crate::Digests,
+    ) -> Option<VecDeque<Cell>> {
+        let (mut pieces, mut cells) = (pieces.into_iter(), VecDeque::new());
+        for &Stretch { mut start, end } in stretches {
+            let mut far = self.far.range(self.far.partition_point(|it| it.start.offset < start.offset)..).peekable();
+            let mut holes =
+                self.holes[self.holes.partition_point(|it| it.start.offset < start.offset)..].iter().peekable();
+            while start.offset < end.min(self.end.offset) {
+                if let Some(hole) = holes.next_if(|hole| hole.start == start) {
+                    start = hole.end;
+                    continue;
+                }
+                let (end, part) = match far.next_if(|cell| cell.start == start) {
+                    Some(cell) => (cell.end, cell.clone().passed().part),
+                    None => pieces.next().map(|piece| (digests.after(start, &piece), Part::Here(piece)))?,
+                };
+                cells.push_back(Cell { start: std::mem::replace(&mut start, end), end, part });
             }
-            let (end, part) = match far.next_if(|cell| cell.start == start) {
-                Some(cell) => (cell.end, cell.clone().passed().part),
-                None => pieces.next().map(|piece| (digests.after(start, &piece), Part::Here(piece)))?,
-            };
-            Some(Cell { start: std::mem::replace(&mut start, end), end, part })
+        }
+        cells.back().is_none_or(|last| last.end.offset != self.end.offset || last.end == self.end).then_some(cells)
+    }
+
+    /// Where the stretches are among the pieces that were written.
+    pub(super) fn ranges_of(&self, stretches: &[Stretch]) -> Vec<Range<u64>> {
+        let mut far = self.far.iter().map(|cell| cell.start.offset..cell.end.offset).peekable();
+        let mut holes = self.holes.iter().map(|hole| hole.start.offset..hole.end.offset).peekable();
+        let mut unwritten = self.start.offset;
+        let mut place_of = |offset: u64| {
+            let is_before = |gap: &Range<u64>| gap.start < offset;
+            let mut reached = offset.min(self.end.offset);
+            while let Some(gap) = far.next_if(is_before).or_else(|| holes.next_if(is_before)) {
+                (unwritten, reached) = (unwritten + gap.end - gap.start, reached.max(gap.end));
+            }
+            reached.saturating_sub(unwritten)
         };
-        (std::iter::from_fn(next).collect(), start)
+        stretches.iter().map(|it| place_of(it.start.offset)..place_of(it.end)).collect()
+    }
+
+    /// Whether the offset is in a piece that was written.
+    pub(super) fn has_piece_at(&self, offset: u64) -> bool {
+        !self.has_hole_at(offset) && matches!(locate(&self.far, offset), Found::Missing)
     }
 
     fn has_hole_at(&self, offset: u64) -> bool {
@@ -144,6 +186,8 @@ pub(crate) struct Buffer {
     pub paged_bytes: u64,
     /// How many of those there are.
     paged_cells: usize,
+    /// Of the pieces that its pages were written with.
+    written_bytes: u64,
     /// Whether readers have passed part of the last cell. Joining more to it would keep that part too.
     is_last_begun: bool,
     /// Whether it has ever held a reference, and the offset before which none counts as unread.
@@ -192,6 +236,11 @@ impl Buffer {
     /// Its memory, less the overhead of its cells.
     pub fn payload_bytes(&self) -> u64 {
         self.memory() - (self.paged_cells + self.cells.len()) as u64 * CELL_OVERHEAD_BYTES
+    }
+
+    /// What it holds here, in memory or on disk.
+    pub fn own_bytes(&self) -> u64 {
+        self.loose_bytes + self.written_bytes
     }
 
     /// The lowest offset that it holds.
@@ -292,7 +341,8 @@ impl Buffer {
         match self.pages.get(at) {
             None => locate(&self.cells, offset),
             Some(page) if page.start.offset > offset || page.has_hole_at(offset) => Found::Missing,
-            Some(Page { cells: Some(cells), .. }) => locate(cells, offset),
+            Some(Page { cells: Some(cells), is_partial: false, .. }) => locate(cells, offset),
+            Some(Page { cells: Some(cells), .. }) if let found @ Found::Cells(..) = locate(cells, offset) => found,
             Some(page) if let found @ Found::Cells(..) = locate(&page.far, offset) => found,
             Some(_) => Found::OnDisk(at),
         }
@@ -381,6 +431,7 @@ impl Buffer {
 
     pub fn remove_page(&mut self, at: usize) -> u64 {
         self.unload(at);
+        self.written_bytes -= self.pages[at].bytes;
         self.pages.remove(at).expect("the page exists").id
     }
 
@@ -389,6 +440,14 @@ impl Buffer {
         clip(&mut cells, self.pages[at].end);
         (self.paged_bytes, self.paged_cells) = (self.paged_bytes + weigh(&cells), self.paged_cells + cells.len());
         self.pages[at].cells = Some(cells);
+    }
+
+    /// Puts some of a page's cells in memory, beside those that are there.
+    pub fn load_more(&mut self, at: usize, cells: VecDeque<Cell>) {
+        let mut cells = Vec::from_iter(self.unload(at).into_iter().flatten().chain(cells));
+        cells.sort_by_key(|cell| cell.start.offset);
+        cells.dedup_by_key(|cell| cell.start.offset);
+        self.load(at, cells.into());
     }
 
     pub fn unload(&mut self, at: usize) -> Option<VecDeque<Cell>> {
@@ -400,7 +459,8 @@ impl Buffer {
     /// Turns the newest page, which couldn't be written, back into cells that can be tried again.
     pub fn undo_page(&mut self) {
         let cells = self.unload(self.pages.len() - 1).expect("an unsaved page is in memory");
-        let mut far = self.pages.pop_back().expect("there is a page").far;
+        let Page { mut far, bytes, .. } = self.pages.pop_back().expect("there is a page");
+        self.written_bytes -= bytes;
         self.loose_bytes += weigh(&cells);
         for cell in cells.into_iter().rev() {
             self.cells.push_front(far.pop_back_if(|far| far.start == cell.start).unwrap_or(cell));
@@ -433,7 +493,9 @@ impl Buffer {
     /// Turns the oldest cells into a page that is being written, and gives their pieces.
     pub fn begin_page(&mut self, id: u64, bytes_max: u64) -> Vec<Piece> {
         let mut cells: VecDeque<Cell> = self.cells.drain(..self.next_page(bytes_max).count()).collect();
-        let pieces = cells.iter().filter_map(Cell::piece).cloned().collect();
+        let pieces = Vec::from_iter(cells.iter().filter_map(Cell::piece).cloned());
+        let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
+        self.written_bytes += bytes;
         let far = cells.iter().filter(|cell| cell.piece().is_none()).cloned().collect();
         cells.iter_mut().for_each(Cell::pass);
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
@@ -441,9 +503,11 @@ impl Buffer {
         self.free_spare_cells();
         self.pages.push_back(Page {
             id,
+            bytes,
             start,
             end,
             cells: None,
+            is_partial: false,
             saved: false,
             loading: false,
             far,

@@ -17,6 +17,7 @@ mod errands;
 mod firmness;
 mod fleeting;
 mod large;
+mod loading;
 mod parcels;
 mod reading;
 mod receiving;
@@ -48,7 +49,7 @@ pub(crate) use traces::{Trace, Whereabouts};
 use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span, Stamp};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
-use crate::{Action, Limits, Peer, Settings, Time};
+use crate::{Action, Archive, Limits, Peer, Settings, Time};
 use offshoot_fleet::Counted;
 use offshoot_graph::{Piece, Shape};
 use receiving::Inbound;
@@ -145,6 +146,7 @@ pub(crate) struct Streams {
     backlog: Backlog,
     usage: Usage,
     spool: Spool,
+    archive: Archive,
     shelf: Shelf,
     missed: Vec<crate::wire::ChunkName>,
     opened_parcel: Option<parcels::Opened>,
@@ -159,7 +161,7 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub fn new(outbox: Outbox, settings: &Settings, now: Time) -> Self {
+    pub fn new(outbox: Outbox, settings: &Settings, archive: Archive, now: Time) -> Self {
         let mut shelf = Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now);
         shelf.set_engine_life(settings.machine_life);
         Self {
@@ -189,6 +191,7 @@ impl Streams {
             backlog: Backlog::default(),
             usage: Usage::default(),
             spool: Spool::default(),
+            archive,
             digests: Digests::default(),
             produced_bytes: 0,
             redone_bytes: 0,
@@ -315,7 +318,7 @@ impl Streams {
     pub fn remove_stream(&mut self, id: StreamId) {
         self.make_local(id);
         self.restart_at(id, Pos::START);
-        self.usage.replace(self.streams[id].usage, Usage::default());
+        self.set_usage(id, Usage::default());
         self.streams.remove(id);
         self.excerpts.remove(&id);
     }

@@ -58,6 +58,7 @@ impl Streams {
             keeps_fetched: false,
             fetched_to: 0,
             read_back_to: 0,
+            file_end: None,
             is_tentative: false,
             is_new: false,
             is_spare: false,
@@ -89,7 +90,7 @@ impl Streams {
         let reader = &mut self.readers[id];
         let stream = &mut self.streams[reader.stream];
         (reader.pos, reader.pin, reader.barrier) = (pos, pos.offset, pos.offset);
-        (reader.fetched_to, reader.read_back_to, reader.is_new) = (0, 0, false);
+        (reader.fetched_to, reader.read_back_to, reader.file_end, reader.is_new) = (0, 0, None, false);
         reader.check = if pos == Pos::START { Check::Good } else { Check::Pending };
         (reader.rolled_back, reader.news_from) = (None, Some(stream.served));
         if !(stream.is_skippable && pos.ended()) {
@@ -324,7 +325,7 @@ impl Streams {
             Found::Missing => self.wait(id, true),
             Found::OnDisk(page) => {
                 reader.waiting = Waiting::Disk;
-                self.load_page(stream_id, page);
+                self.load_page_for(id, page);
                 Next::Wait
             }
             Found::Cells(..) => {
@@ -332,7 +333,7 @@ impl Streams {
                 parts.iter_mut().for_each(|(_, end)| *end = self.streams[stream_id].marks.stamp(*end));
                 self.readers[id].waiting = if parts.is_empty() { Waiting::Chunk } else { Waiting::No };
                 if !parts.is_empty() {
-                    self.prefetch(stream_id, pos.offset);
+                    self.prefetch(id);
                 }
                 if reading == Reading::Bytes && self.streams[stream_id].buffer.has_references() {
                     self.fetch_ahead(id);

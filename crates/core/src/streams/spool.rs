@@ -3,11 +3,12 @@
 //! The spool is a cache. A page that is lost, damaged or evicted leaves a gap, and a reader that reaches a gap has
 //! the data made again. Pages that every reader has passed are evicted first.
 
+use super::loading::Loads;
 use super::stream::{Deposit, Stream};
+use super::windows::Usage;
 use super::{Mode, StreamId, Streams};
-use crate::{Action, Time};
-use offshoot_graph::Piece;
-use std::collections::BTreeMap;
+use crate::{Action, Limits, Time};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const PAGE_BYTES_MIN: u64 = 32 << 10;
@@ -42,7 +43,10 @@ pub(super) struct Spool {
     bytes: u64,
     writes: usize,
     writing_bytes: u64,
-    loading_bytes: u64,
+    pub(super) loads: Loads,
+    /// The streams that have enough to spill, by how much, and those that have pages in memory.
+    spillable: BTreeSet<(u64, StreamId)>,
+    paged: BTreeSet<StreamId>,
     /// Streams whose reads wait for memory.
     waiting: Vec<StreamId>,
     /// Whether the last page that it tried to write was over the quota.
@@ -62,11 +66,34 @@ impl Spool {
         self.writes == WRITES_MAX
     }
 
+    pub(super) fn note_usage(&mut self, id: StreamId, old: Usage, new: Usage) {
+        if old.spillable != new.spillable {
+            self.spillable.remove(&(old.spillable, id));
+            self.spillable.extend((new.spillable > 0).then_some((new.spillable, id)));
+        }
+        match (old.paged, new.paged) {
+            (0, 1..) => _ = self.paged.insert(id),
+            (1.., 0) => _ = self.paged.remove(&id),
+            _ => {}
+        }
+    }
+
+    pub(super) fn begin_read(&mut self, page: u64) {
+        self.pages.get_mut(&page).expect("a saved page has a record").busy = true;
+    }
+
     /// Has the stream served again when a page has been written or read.
     pub(super) fn wait_for_memory(&mut self, id: StreamId) {
         if !self.waiting.contains(&id) {
             self.waiting.push(id);
         }
+    }
+}
+
+impl Stream {
+    pub(super) fn spillable_bytes(&self, limits: &Limits) -> u64 {
+        let (bytes, is_pinned) = (self.buffer.loose_bytes, self.is_block() && self.is_small(0));
+        if !is_pinned && (self.stall.draining || bytes > limits.whole_bytes_max) { bytes } else { 0 }
     }
 }
 
@@ -237,16 +264,15 @@ impl Streams {
 
     fn write_page(&mut self, pressed: bool) -> bool {
         let limits = &self.limits;
-        let candidates = self.streams.iter().filter(|&(id, stream)| {
+        let may_write = |&id: &StreamId| {
+            let stream = &self.streams[id];
             let waits_long =
                 || self.retained_from(stream).is_some() || stream.eager || stream.stall.draining || stream.head.ended();
-            let is_pinned = stream.is_block() && stream.is_small(0);
-            !is_pinned
-                && stream.buffer.loose_bytes > if stream.stall.draining { 0 } else { limits.whole_bytes_max }
+            stream.spillable_bytes(limits) > 0
                 && (pressed || waits_long() || stream.usage.unread > stream.window)
                 && !(stream.is_only_copy && stream.buffer.next_page_end(limits.page_bytes) > self.pin(id))
-        });
-        let Some((id, _)) = candidates.max_by_key(|(_, stream)| stream.buffer.loose_bytes) else { return false };
+        };
+        let Some(id) = self.spool.spillable.iter().rev().map(|&(_, id)| id).find(may_write) else { return false };
         // With many readers, each can only use a window's worth of a page before another needs the memory. But the
         // index of pages must stay a small part of the buffer.
         let for_index = self.spool.bytes / (limits.buffer_bytes / BUFFER_BYTES_A_PAGE).max(1);
@@ -262,13 +288,14 @@ impl Streams {
         self.spool.pages.insert(page, Record { stream: Some(id), start, bytes, busy: true });
         self.spool.bytes += bytes;
         self.outbox.act(Action::WritePage { page, pieces });
+        self.account(id);
         true
     }
 
     /// Frees the saved pages of the stream that has had them longest, if that is at least `age`.
-    fn unload_some(&mut self, age: Duration) -> bool {
-        let loaded =
-            self.streams.iter().filter(|(_, stream)| !stream.loaded.is_empty() && self.now >= stream.loaded_at + age);
+    pub(super) fn unload_some(&mut self, age: Duration) -> bool {
+        let paged = self.spool.paged.iter().map(|&id| (id, &self.streams[id]));
+        let loaded = paged.filter(|(_, stream)| !stream.loaded.is_empty() && self.now >= stream.loaded_at + age);
         let Some((id, _)) = loaded.filter(|(_, stream)| !stream.queued).min_by_key(|(_, stream)| stream.loaded_at)
         else {
             return false;
@@ -278,8 +305,13 @@ impl Streams {
         true
     }
 
+    /// Of pages and of catalogues.
+    pub fn index_bytes(&self) -> u64 {
+        self.page_index_bytes() + self.usage.indexes
+    }
+
     /// What the index takes for the pages beyond those that any engine's memory allows for.
-    pub fn page_index_bytes(&self) -> u64 {
+    fn page_index_bytes(&self) -> u64 {
         let allowed_for = self.limits.resident_bytes / MEMORY_BYTES_A_SMALL_PAGE;
         (self.spool.pages.len() as u64).saturating_sub(allowed_for) * INDEX_BYTES_A_PAGE
     }
@@ -322,7 +354,7 @@ impl Streams {
     }
 
     /// Ends a write or a read. Gives the page's stream and its place there, unless it was dropped meanwhile.
-    fn page_is_idle(&mut self, page: u64) -> Option<(StreamId, usize)> {
+    pub(super) fn page_is_idle(&mut self, page: u64) -> Option<(StreamId, usize)> {
         let record = self.spool.pages.get_mut(&page)?;
         record.busy = false;
         let Some(id) = record.stream else {
@@ -335,12 +367,16 @@ impl Streams {
         Some((id, at))
     }
 
+    pub(super) fn wake_waiting(&mut self) {
+        std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
+    }
+
     pub fn on_page_written(&mut self, page: u64, saved: bool) {
         self.spool.writes -= 1;
         let is_shelfs = self.shelf.has_page(page);
         self.spool.writing_bytes -=
             if is_shelfs { self.shelf.on_page_written(page, saved) } else { self.spool.pages[&page].bytes };
-        std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
+        self.wake_waiting();
         self.serve_shelf();
         self.spool.fruitless_at = None;
         if let Some((id, at)) = self.page_is_idle(page) {
@@ -370,65 +406,5 @@ impl Streams {
     fn has_got_memory(&self, id: StreamId) -> bool {
         let is_retained = || self.retained_from(&self.streams[id]).is_some();
         (self.may_run_ahead(id) || (is_retained() && self.lag(id) < self.window(id))) && !self.waits_for_spool(id)
-    }
-
-    /// Pages that are read back get a quarter of the buffer. What is sent from them takes as much again.
-    fn has_room_for_page(&self) -> bool {
-        let (buffer, coming) = (self.limits.buffer_bytes, self.spool.loading_bytes + self.limits.page_bytes);
-        self.usage.paged + coming <= buffer / 4 && self.usage.memory + coming <= buffer
-    }
-
-    pub(super) fn load_page(&mut self, id: StreamId, at: usize) {
-        if self.streams[id].buffer.pages[at].loading {
-            return;
-        }
-        while self.spool.loading_bytes == 0 && !self.has_room_for_page() && self.unload_some(Duration::ZERO) {}
-        let has_room = self.has_room_for_page();
-        let page = &mut self.streams[id].buffer.pages[at];
-        let record = self.spool.pages.get_mut(&page.id).expect("a saved page has a record");
-        if self.spool.loading_bytes > 0 && !has_room {
-            return self.spool.wait_for_memory(id);
-        }
-        (page.loading, record.busy) = (true, true);
-        self.spool.loading_bytes += record.bytes.max(1);
-        let page = page.id;
-        self.outbox.act(Action::ReadPage { page });
-    }
-
-    /// Starts reading the page after the one that holds `offset`, if there is memory to spare.
-    pub(super) fn prefetch(&mut self, id: StreamId, offset: u64) {
-        let pages = &self.streams[id].buffer.pages;
-        let next = pages.partition_point(|page| page.start.offset <= offset);
-        let is_due =
-            pages.get(next).is_some_and(|page| page.cells.is_none() && page.start.offset <= offset + self.reach());
-        if is_due && self.has_room_for_page() {
-            self.load_page(id, next);
-        }
-    }
-
-    pub fn on_page_read(&mut self, page: u64, pieces: Option<Vec<Piece>>) {
-        let digests = &mut std::mem::take(&mut self.digests);
-        if self.shelf.has_page(page) {
-            self.shelf.on_page_read(page, pieces, digests);
-            self.follow_shelf();
-            return self.serve_shelf();
-        }
-        self.spool.loading_bytes -= self.spool.pages[&page].bytes.max(1);
-        let place = self.page_is_idle(page);
-        std::mem::take(&mut self.spool.waiting).into_iter().for_each(|id| self.touch(id));
-        let Some((id, at)) = place else { return };
-        let stream = &mut self.streams[id];
-        let page = &mut stream.buffer.pages[at];
-        page.loading = false;
-        let (cells, end) = page.cells_of(pieces.unwrap_or_default(), digests);
-        if end == page.end || end.offset > page.end.offset {
-            stream.loaded.push(page.start.offset);
-            stream.loaded_at = self.now;
-            stream.buffer.load(at, cells);
-        } else {
-            self.spool.dropped.push(stream.buffer.remove_page(at));
-            self.drop_pages();
-        }
-        self.account(id);
     }
 }

@@ -94,7 +94,11 @@ impl Streams {
         let (stream, buffer) = (&self.streams[id], self.limits.buffer_bytes);
         let awaits_stretch = self.awaits_stretch(id);
         let whole_quota = (stream.stall.stuck && stream.stall.starving) || awaits_stretch || self.must_come_whole(id);
-        let allowed = buffer / 2 + if whole_quota { self.spool_quota() } else { self.spool_quota() / 2 };
+        // What runs ahead only by choice leaves room on the engines that hold its chunks too.
+        let has_room = match whole_quota {
+            true => self.usage.unread_here < buffer / 2 + self.spool_quota(),
+            false => self.usage.unread < buffer / 2 + self.spool_quota() / 2,
+        };
         // Others may fill the memory, but a starved reader can always be fed through the stream's reserved share. So
         // can a later item go on, if no write will make room: otherwise it holds a sender that an earlier one may need.
         let urgent = stream.stall.starving || awaits_stretch || (stream.eager && self.spool.is_idle());
@@ -105,7 +109,7 @@ impl Streams {
         // What waits for an engine gains nothing by piling up in front of a busy disk.
         let piles_up = self.backlog.is_mostly_waiting && self.spool.is_saturated();
         let fits = (self.usage.memory < self.run_ahead_memory() && !piles_up) || reserved;
-        (stream.eager || stream.stall.draining || awaits_stretch) && fits && self.usage.unread < allowed
+        (stream.eager || stream.stall.draining || awaits_stretch) && fits && has_room
     }
 
     /// Whether the stream must wait for a slow disk. What it retains piles up however fast its readers are.
@@ -120,7 +124,7 @@ impl Streams {
     fn is_spool_full(&self, id: StreamId) -> bool {
         let write_failed = self.streams[id].buffer.pages.back().is_some_and(|page| !page.saved);
         let unread_max = self.limits.buffer_bytes / 2 + self.spool_quota();
-        self.spool.is_idle() && (write_failed || self.is_at_quota() || self.usage.unread >= unread_max)
+        self.spool.is_idle() && (write_failed || self.is_at_quota() || self.usage.unread_here >= unread_max)
     }
 
     /// Whether a stream that runs ahead only by choice can't go on until its readers move.
@@ -189,6 +193,11 @@ impl Streams {
         self.streams[id].stall.full_since = None;
     }
 
+    /// What connections that are flowing share.
+    pub fn flowing_bytes_max(&self) -> u64 {
+        self.limits.buffer_bytes / 2
+    }
+
     /// Whether items may be read that have no place yet.
     pub fn has_room_to_read_ahead(&self) -> bool {
         self.usage.unread < self.limits.buffer_bytes / 2 + self.spool_quota() / 8
@@ -229,8 +238,11 @@ impl Streams {
         // A command needn't wait for a reader that is waiting for something else.
         let wanted = starving || (stream.remaking == Remaking::Costly && stuck && !unheard_of);
         let draining = wanted && (still || stream.stall.draining || lag > 4 * window.max(stream.window));
-        let changed = stuck != stream.stall.stuck;
+        let (changed, was_draining) = (stuck != stream.stall.stuck, stream.stall.draining);
         stream.stall = Stall { listed: false, draining, starving, stuck, ..stream.stall };
+        if draining != was_draining {
+            self.account(id);
+        }
         self.note_blocked(id);
         let full = still && stuck && starving && !self.may_run_ahead(id) && self.is_spool_full(id);
         let stall = &mut self.streams[id].stall;

@@ -208,6 +208,8 @@ pub(super) struct Reader {
     /// The chunks before these offsets have been asked of their holders, and of the spool.
     pub fetched_to: u64,
     pub read_back_to: u64,
+    /// Where the file ends that it is in or at, if it may well pass over the next.
+    pub file_end: Option<u64>,
     /// Its consumer may give way to another with no fault, so all that it reads is retained.
     pub is_tentative: bool,
     /// Its step has no checkpoint and has yet to begin, so it will seek the start.

@@ -30,8 +30,14 @@ pub(super) struct Usage {
     pub paged: u64,
     /// And what is in catalogues.
     pub catalogued: u64,
-    /// Bytes that a reader has yet to take, in memory or in the spool.
+    /// What catalogues take outside the buffer.
+    pub indexes: u64,
+    /// Bytes that a reader has yet to take, wherever they are.
     pub unread: u64,
+    /// The most of those that can be in memory or in the spool, and not only references.
+    pub unread_here: u64,
+    /// What is in no page, if that is enough to spill.
+    pub spillable: u64,
     /// Streams that take a share.
     flowing: u64,
     /// Those of them that are produced here.
@@ -43,7 +49,9 @@ impl Usage {
         self.memory = self.memory - old.memory + new.memory;
         self.paged = self.paged - old.paged + new.paged;
         self.catalogued = self.catalogued - old.catalogued + new.catalogued;
+        self.indexes = self.indexes - old.indexes + new.indexes;
         self.unread = self.unread - old.unread + new.unread;
+        self.unread_here = self.unread_here - old.unread_here + new.unread_here;
         self.flowing = self.flowing - old.flowing + new.flowing;
         self.producing = self.producing - old.producing + new.producing;
     }
@@ -67,12 +75,20 @@ impl Streams {
         // What is on its way to another engine is in memory, even if the stream has ended and its pages are on disk.
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
         let producing = if stream.inbound.is_none() { flowing } else { 0 };
-        let catalogued = stream.catalogue.as_ref().map_or(0, |catalogue| catalogue.memory());
+        let (catalogued, indexes) = stream.catalogue.as_ref().map_or((0, 0), |it| (it.memory(), it.index_bytes()));
+        let spillable = stream.spillable_bytes(&self.limits);
         let (memory, paged) = (stream.buffer.memory() + catalogued, stream.buffer.paged_bytes);
         let unread = if self.excerpts.contains(&id) { unread.min(memory + paged) } else { unread };
-        let usage = Usage { memory, paged, catalogued, unread, flowing, producing };
-        self.usage.replace(std::mem::replace(&mut self.streams[id].usage, usage), usage);
+        let unread_here = if stream.buffer.has_references() { unread.min(stream.buffer.own_bytes()) } else { unread };
+        let usage = Usage { memory, paged, catalogued, indexes, unread, unread_here, spillable, flowing, producing };
+        self.set_usage(id, usage);
         self.account_shelf();
+    }
+
+    pub(super) fn set_usage(&mut self, id: StreamId, usage: Usage) {
+        let old = std::mem::replace(&mut self.streams[id].usage, usage);
+        self.usage.replace(old, usage);
+        self.spool.note_usage(id, old, usage);
     }
 
     pub(super) fn account_shelf(&mut self) {

@@ -7,7 +7,7 @@
 
 mod page;
 
-use offshoot_core::Digests;
+use offshoot_core::{Digests, PagePart};
 use offshoot_graph::Piece;
 use page::Seal;
 use parking_lot::{Mutex, RwLock};
@@ -100,9 +100,10 @@ impl Spool {
     }
 
     /// `None` if the page is missing or damaged.
-    pub fn read(&self, page: u64, digests: &mut Digests) -> Option<Vec<Piece>> {
+    pub fn read(&self, page: u64, part: &PagePart, digests: &mut Digests) -> Option<Vec<Piece>> {
         let (number, seal) = self.state.lock().pages.get(&page)?.clone();
-        page::read(&mut File::open(self.path(number)).ok()?, &seal, digests)
+        let file = File::open(self.path(number)).ok()?;
+        page::read(|offset, length| offshoot_os::read_at(&file, offset, length).ok(), &seal, part, digests)
     }
 
     /// Forgets a page without touching the disk. It gives the files that the caller is to [`Self::remove`].
@@ -204,13 +205,13 @@ mod tests {
             assert!(spool.write(page, &model.last().unwrap().1));
             if random.bool() {
                 let (page, pieces) = model.swap_remove(random.usize(..model.len()));
-                assert_eq!(spool.read(page, &mut Digests::default()), Some(pieces));
+                assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), Some(pieces));
                 drop_page(page);
-                assert_eq!(spool.read(page, &mut Digests::default()), None);
+                assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), None);
             }
         }
         for (page, pieces) in model {
-            assert_eq!(spool.read(page, &mut Digests::default()), Some(pieces));
+            assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), Some(pieces));
             drop_page(page);
         }
         let sizes = fs::read_dir(&spool.folder).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
@@ -233,7 +234,7 @@ mod tests {
         let original = open(8 * LENGTH, 8 * LENGTH).unwrap();
         let around = |middle| [Piece::Data("a".into()), Piece::Data(middle), Piece::FileEnd, Piece::Data("z".into())];
         assert!(spool.write(1, &around(original.excerpt(1000, body[1000..].into()).slice(7..200_007))));
-        let read = || spool.read(1, &mut Digests::default());
+        let read = || spool.read(1, &PagePart::whole(), &mut Digests::default());
         assert_eq!(read().unwrap(), around(body[1007..201_007].to_vec().into()));
         assert!(spool.state.lock().page_bytes < 1000);
 
@@ -269,6 +270,6 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let spool = Spool::new(file.path().join("spool"));
         assert!(!spool.write(1, &[Piece::FileEnd]));
-        assert_eq!(spool.read(1, &mut Digests::default()), None);
+        assert_eq!(spool.read(1, &PagePart::whole(), &mut Digests::default()), None);
     }
 }

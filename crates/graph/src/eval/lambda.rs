@@ -99,7 +99,16 @@ impl Node {
             Expr::Binary(op, left, right) => Self::Binary(*op, [one(left), one(right)].into()),
             Expr::If(condition, then, otherwise) => Self::If([one(condition), one(then), one(otherwise)].into()),
             Expr::Call(function, args) => {
-                match (Self::call(*function, all(args), value_bytes_max), repeats.iter().position(|it| *it == expr)) {
+                let mut nodes = all(args);
+                // A pattern that is the same for every call is compiled once, however it is put together.
+                if let (Function::Matches | Function::Captures | Function::ReplaceMatches, [_, pattern, ..]) =
+                    (function, &args[..])
+                    && !pattern.has_variable_from(known.len())
+                    && let Ok(text) = super::eval(pattern, known, value_bytes_max)
+                {
+                    nodes[1] = Self::Const(text);
+                }
+                match (Self::call(*function, nodes, value_bytes_max), repeats.iter().position(|it| *it == expr)) {
                     (call, Some(place)) => Self::Repeated(place, call.into()),
                     (call, None) => call,
                 }

@@ -259,6 +259,16 @@ fn lambdas_agree_with_eval_on_random_expressions() {
 }
 
 #[test]
+fn a_pattern_that_is_made_of_known_values_is_compiled_with_its_lambda() {
+    let pattern = Expr::Interpolate(vec![Expr::Const(Value::string("^made-of-")), Expr::Var(0)]);
+    let condition = Expr::Call(F::Matches, vec![Expr::Var(1), pattern]);
+    // With no room to keep a pattern, one that has been compiled shows as borrowed.
+    let lambda = Lambda::new(&condition, &[Value::Int(7)], 100);
+    assert!(drop_borrowed_patterns() > 0);
+    assert!(lambda.call(&[View::String(b"made-of-7")], &Arena::new()).unwrap().as_bool());
+}
+
+#[test]
 fn a_byte_that_is_not_utf8_counts_as_one_character_in_a_pattern() {
     let call = |function, args: &[&[u8]]| call(function, &Vec::from_iter(args.iter().map(|arg| Value::string(*arg))));
     let replaced = |args: &[&[u8]]| call(F::ReplaceMatches, args).unwrap().as_bytes().clone();

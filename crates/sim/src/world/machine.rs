@@ -30,7 +30,7 @@ pub enum Task {
     Timer(Time),
     Run(Job),
     WritePage(u64, Vec<Piece>),
-    ReadPage(u64),
+    ReadPage(u64, offshoot_core::PagePart),
     Command(u64),
     Journal,
     Lease(LeaseTask),
@@ -171,7 +171,7 @@ impl World<'_> {
                 self.at(time, Due::On(id, done));
             }
             Task::WritePage(page, pieces) => return self.finish_write(id, page, pieces),
-            Task::ReadPage(page) => return self.finish_read(id, page),
+            Task::ReadPage(page, part) => return self.finish_read(id, page, &part),
             Task::Command(command) => return self.advance_command(id, command),
             Task::Runner(..) => unreachable!("it needs no engine"),
             Task::Journal => return self.work_on_journal(),
@@ -299,7 +299,7 @@ impl World<'_> {
                 self.kill_lapsed_commands(id);
             }
             Action::WritePage { page, pieces } => self.write_page(id, page, pieces)?,
-            Action::ReadPage { page } => self.read_page(id, page)?,
+            Action::ReadPage { page, part } => self.read_page(id, page, part)?,
             Action::DropPages { pages } => {
                 pages.into_iter().try_for_each(|page| self.machine(id).spool.drop_page(page))?
             }

@@ -3,7 +3,7 @@
 use super::machine::Task;
 use super::{Checked, World};
 use crate::check::{Check, Failure};
-use offshoot_core::{EngineId, Input};
+use offshoot_core::{EngineId, Input, PagePart};
 use offshoot_graph::Piece;
 use std::collections::BTreeMap;
 
@@ -75,7 +75,7 @@ impl World<'_> {
         self.hand_in(engine, Input::PageWritten { page: id, saved })
     }
 
-    pub(super) fn read_page(&mut self, engine: EngineId, id: u64) -> Checked {
+    pub(super) fn read_page(&mut self, engine: EngineId, id: u64, part: PagePart) -> Checked {
         let Some(page) = self.machine(engine).spool.pages.get_mut(&id).filter(|page| page.saved) else {
             return Err(Failure::new(
                 Check::Interface,
@@ -84,18 +84,20 @@ impl World<'_> {
             ));
         };
         page.under_way += 1;
-        self.later(self.scenario.timing.disk, engine, Task::ReadPage(id));
+        self.later(self.scenario.timing.disk, engine, Task::ReadPage(id, part));
         Ok(())
     }
 
-    pub(super) fn finish_read(&mut self, engine: EngineId, id: u64) -> Checked {
+    pub(super) fn finish_read(&mut self, engine: EngineId, id: u64, part: &PagePart) -> Checked {
         let unlucky = self.weather.page_loss_percent > 0 && self.dice.percent(self.weather.page_loss_percent);
         let spool = &mut self.machine(engine).spool;
         let lost = unlucky && spool.losses < PAGE_LOSSES_MAX;
         spool.losses += u32::from(lost);
         let page = spool.settle(id);
         page.pieces.take_if(|_| lost);
-        let pieces = page.pieces.clone();
+        let (mut pieces, mut is_wanted) = (page.pieces.clone(), part.picker());
+        pieces.iter_mut().for_each(|pieces| pieces.retain(|piece| is_wanted(PagePart::extent_of(piece))));
+        pieces.iter().flatten().for_each(|_| self.count("pieces read back"));
         if lost {
             self.record.disk_failed = true;
             self.count("pages lost");

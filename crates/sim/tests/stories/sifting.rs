@@ -85,3 +85,22 @@ fn the_work_for_a_file_does_not_grow_with_the_filters() {
     });
     assert!(many <= few * 1.3, "{few} looks at readers for each filter became {many}");
 }
+
+#[test]
+fn a_file_is_read_back_from_the_spool_only_for_the_filter_that_takes_it() {
+    let program = r#"let workers = pool(size: 4)
+        let built = range(800) | each(n => {
+            exec(["build-{n}", "prelude=200", "differs_from=0"]) on workers | file("{n % 100}/{n}")
+        }, width: 4)
+        range(100) | each(n => {
+            let mine = built | filter(f => parent(f.path) == "{n}")
+            mine | each(f => f.data) | exec(["pack-{n}"]) on workers
+        }, width: 4) | write("data")"#;
+    let small = Limits { buffer_bytes: 128 << 10, page_bytes: 8 << 10, ..Limits::new(1 << 30, 1 << 30) };
+    story(program).with(move |it| it.settings.limits = small.clone()).tell_once(|run| {
+        run.finish();
+
+        // A file has three pieces.
+        assert!((800..800 * 3 * 2).contains(&run.count("pieces read back")), "{}", run.count("pieces read back"));
+    });
+}

@@ -4,7 +4,7 @@ use super::{Entry, Shelf};
 use crate::checkpoints::Digests;
 use crate::outbox::Outbox;
 use crate::wire::ChunkName;
-use crate::{Action, Time};
+use crate::{Action, PagePart, Time};
 use bytes::Bytes;
 use offshoot_graph::Piece;
 use std::collections::{BTreeMap, VecDeque};
@@ -287,7 +287,7 @@ impl Shelf {
             if let Some(page) = self.storage.pages.get_mut(&id) {
                 page.state = PageState::Loading;
                 self.storage.loading += 1;
-                outbox.act(Action::ReadPage { page: id });
+                outbox.act(Action::ReadPage { page: id, part: PagePart::whole() });
             }
         }
         self.drop_pages(outbox);
