@@ -124,3 +124,10 @@ Reading the tests' sleeps found few that can fail a test. Most give a fault its 
 | Four cases whose bug is that something never happens | They gave up after 5 to 20 s, and now have the 40 s of every other wait. |
 | `what_a_moved_command_prints…`, which failed once among 32 threads | [move-overtakes-command-start](bugs/move-overtakes-command-start.md) |
 | `check_busy_tree` | It [plants its own load](lease-depth.md#what-a-starved-machine-still-does), of 8 spinners on 8 cores, and runs in the quiet phase. With its cores to itself it passed 4 of 4. Beside a load of 170 it passed 2 of 4. |
+
+## Two more, found by running one test twelve times at once
+
+| Test | Cause | Change |
+|---|---|---|
+| `flipped_bits_and_replays_deliver_nothing_wrong` or its twin, 1 of 120 | It met 4 harms where it requires 50. One proxy had no connection at all and the other three, so the engines had reached each other's own addresses. No byte was wrong. | Fresh pairs converse, five at most, until one has met the 50. Each pair's traffic is checked. |
+| `a_root_gets_a_pipelines_secret_just_if…`, once in CI | [poll-applies-replaced-file](bugs/poll-applies-replaced-file.md) | None. The product was mended. |
