@@ -1,9 +1,8 @@
 # repeats-hard-link-loses-mode
 
-Status: open
+Status: fixed
 Class: A
 Group: 21
-Summary: Two commands keep a file of one name and content, which `write_files` allows. The second has a hard link to its own, with a name that comes only once and mode 600. That is saved with the first command's mode, 644, and the run succeeds. 755 is lost in the same way.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** wrong answer: 600 is saved as 644
@@ -12,5 +11,5 @@ Summary: Two commands keep a file of one name and content, which `write_files` a
 - **Showed:** 3 of 3
 - **0.4.0:** refuses it
 - **Cause:** `sinks/src/repeats.rs`, `key`, leaves out the mode
-- **Fix to try:** Put the mode in the key, so that such a repeat is refused
-- **Test.** `checks/open-bugs/tests/repeats-hard-link-loses-mode`.
+- **Fix.** The mode is part of what makes a repeat, as it is for `tar`. A file that comes again with another mode fails the run, as other bytes do.
+- **Test.** `checks/cases/repeats-hard-link-loses-mode`.

@@ -19,8 +19,11 @@ const COMMENT_BYTES_MAX: usize = 1000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Approval {
     pub name: String,
-    /// The names that may answer. If there are none, any may.
+    /// The names that may answer, with secrets masked. If there are none, any may.
     pub by: Vec<String>,
+    /// Those names as they are, if any is masked. Only its [note](Asked) has them.
+    #[serde(skip)]
+    unmasked_by: Option<Vec<String>>,
     pub asked_at: f64,
     pub deadline: f64,
     pub answer: Option<Answer>,
@@ -33,6 +36,27 @@ pub struct Approval {
     /// How the names of its notes start.
     #[serde(skip)]
     key: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Asked {
+    #[serde(flatten)]
+    approval: Approval,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unmasked_by: Option<Vec<String>>,
+}
+
+impl From<&Approval> for Asked {
+    fn from(approval: &Approval) -> Self {
+        Self { approval: approval.clone(), unmasked_by: approval.unmasked_by.clone() }
+    }
+}
+
+impl Approval {
+    /// To compare names with, and never to show.
+    pub fn allowed(&self) -> &[String] {
+        self.unmasked_by.as_ref().unwrap_or(&self.by)
+    }
 }
 
 fn is_unmarked(mark: &u64) -> bool {
@@ -108,17 +132,17 @@ impl Approvals {
         run_id: &str,
         step: &[u64],
         names: &[String],
-        by: &[String],
+        (allowed, shown): (&[String], &[String]),
         seconds: f64,
         mark: impl Fn() -> io::Result<u64>,
     ) -> io::Result<Approval> {
         for name in names {
             let (key, asked_at) = (format!("{run_id}-{}", &blake3::hash(name.as_bytes()).to_hex()[..32]), now());
             if self.read::<Approval>(&key, ASKED)?.is_none() {
-                let (name, by, deadline, step) = (name.clone(), by.into(), asked_at + seconds, Some(step.into()));
-                let asked =
-                    Approval { name, by, asked_at, deadline, answer: None, step, mark: mark()?, key: key.clone() };
-                self.write_if_new(&key, ASKED, &asked)?;
+                let (name, by, deadline, step) = (name.clone(), shown.into(), asked_at + seconds, Some(step.into()));
+                let (unmasked_by, mark, key) = ((allowed != shown).then(|| allowed.into()), mark()?, key.clone());
+                let asked = Approval { name, by, unmasked_by, asked_at, deadline, answer: None, step, mark, key };
+                self.write_if_new(&asked.key, ASKED, &Asked::from(&asked))?;
             }
             let first = self.get(&key)?;
             if first.step.as_ref().is_none_or(|first| first == step) {
@@ -172,7 +196,7 @@ impl Approvals {
         let Some(mut approval) = self.all()?.into_iter().rfind(|approval| approval.name == name) else {
             return Ok(Err(format!("the run hasn't asked for the approval of `{name}`")));
         };
-        if !approval.by.is_empty() && !approval.by.iter().any(|allowed| allowed == by) {
+        if !approval.by.is_empty() && !approval.allowed().iter().any(|allowed| allowed == by) {
             return Ok(Err(format!("only {} may answer for `{name}`, and you are {by}", approval.by.join(" or "))));
         } else if comment.len() > COMMENT_BYTES_MAX || comment.contains(char::is_control) {
             return Ok(Err(format!("a comment is one line of at most {COMMENT_BYTES_MAX} bytes")));
@@ -190,14 +214,14 @@ impl Approvals {
 
     pub fn copy_to(&self, other: &Self) -> io::Result<()> {
         self.all()?.iter().try_for_each(|approval| {
-            other.write_if_new(&approval.key, ASKED, approval)?;
+            other.write_if_new(&approval.key, ASKED, &Asked::from(approval))?;
             approval.answer.iter().try_for_each(|answer| other.write_if_new(&approval.key, ANSWERED, answer))
         })
     }
 
     fn get(&self, key: &str) -> io::Result<Approval> {
-        let asked = self.read(key, ASKED)?.ok_or(io::ErrorKind::NotFound)?;
-        Ok(Approval { answer: self.read(key, ANSWERED)?, key: key.into(), ..asked })
+        let Asked { approval, unmasked_by } = self.read(key, ASKED)?.ok_or(io::ErrorKind::NotFound)?;
+        Ok(Approval { answer: self.read(key, ANSWERED)?, key: key.into(), unmasked_by, ..approval })
     }
 
     fn read<T: DeserializeOwned>(&self, key: &str, suffix: &str) -> io::Result<Option<T>> {

@@ -1,4 +1,4 @@
-//! Files that come to a `write_files` again with the same path and bytes. They count as saved, and are passed over.
+//! Files that come to a `write_files` again with the same path, mode and bytes. They count as saved, and are passed over.
 //!
 //! A commit finds them when their paths prove to be taken, and journals which they are, for whoever publishes it.
 
@@ -35,7 +35,7 @@ impl Repeats {
     }
 }
 
-/// For the path and bytes of each plain file in a manifest, the first index that has them.
+/// For the path, mode and bytes of each plain file in a manifest, the first index that has them.
 pub struct FirstFiles(Table);
 
 impl FirstFiles {
@@ -60,5 +60,5 @@ impl FirstFiles {
 
 fn key(Record { header, body }: &Record) -> Option<u64> {
     (header.kind == FileKind::File && !header.lacks_content())
-        .then(|| key_of(&(&header.path, body, &header.layout.holes)))
+        .then(|| key_of(&(&header.path, header.mode, body, &header.layout.holes)))
 }

@@ -31,9 +31,11 @@ pub fn ask(run: &'static OwnRun, start: Start) -> Result<Box<dyn Treatment>, Fau
     let step = start.name.rsplit_once('/').map_or(start.name, |(around, _)| around);
     let path = Vec::from_iter(start.path.iter().map(u64::to_string)).join(".");
     let names = [name.clone(), format!("{name} ({step})"), format!("{name} ({step}, {path})")];
-    let approval = Approvals::of(&run.state).ask(&run.id, start.path, &names, &by, timeout.as_secs_f64(), mark);
+    let shown = Vec::from_iter(by.iter().cloned().map(offshoot_engine::masked_text));
+    let approval =
+        Approvals::of(&run.state).ask(&run.id, start.path, &names, (&by, &shown), timeout.as_secs_f64(), mark);
     let approval = approval.map_err(|error| error.downcast::<Unmarked>().map_or_else(trouble, |it| it.0))?;
-    if approval.by != by {
+    if approval.allowed() != by {
         return Err(Fault::Trouble(format!("two approvals are called `{}`, but their `by` differs", approval.name)));
     } else if approval.answer.is_none() {
         let id = run.url.rsplit_once("#run=").filter(|_| run.is_served);
