@@ -123,11 +123,11 @@ def every_replica_gives_the_same(job: Job) -> Iterator[str]:
         yield f"`submit` got {sorted(job.downloaded)}"
     if job.views and not job.views[0].stdout.startswith(job.printed):
         yield f"`submit` printed {len(job.printed)} bytes, and `stdout` then had {len(job.views[0].stdout)}"
-    # A replaced root may add its last lines where no later root has written, unless the run has succeeded.
+    # A replaced root may still print what it had acknowledged, unless the run has succeeded.
     may_grow = job.exit_code != 0 and _may_have_replaced_root(job)
     for part in ("stdout", "stderr", "logs"):
         for earlier, later in pairwise(getattr(view, part) for view in job.views):
-            if earlier != (later[: len(earlier)] if may_grow else later):
+            if earlier != (later[: len(earlier)] if may_grow and part == "stdout" else later):
                 yield f"`{part}` had {len(earlier)} bytes, and then {len(later)} others"
 
 
@@ -139,7 +139,7 @@ def a_secret_is_never_shown_or_stored(job: Job) -> Iterator[str]:
 
 
 def _logs_by_attempt(view: View, whole: str) -> dict[tuple[str, int], str]:
-    """A thawed attempt's log goes on from the one before. Its first piece may be a repeat, but none may be missing."""
+    """A thawed attempt's log goes on from the one before. Nothing is there twice, and nothing is missing."""
     events = map(json.loads, view.events.splitlines())
     thawed = {(event["name"], event.get("log_attempt", event["attempt"])) for event in events if event.get("thawed")}
     pieces: dict[tuple[str, int], list[str]] = {}
@@ -147,10 +147,9 @@ def _logs_by_attempt(view: View, whole: str) -> dict[tuple[str, int], str]:
         pieces.setdefault((entry["name"], entry["attempt"]), []).append(entry["text"])
     logs = {attempt: "".join(texts) for attempt, texts in pieces.items()}
     for earlier, later in pairwise(sorted(logs)):
-        start = whole.find(logs[later].partition("Its stdout:")[0])
-        repeated = len(logs[earlier].partition("Its stdout:")[0]) - start
-        if later in thawed and earlier[0] == later[0] and start > 0 and 0 <= repeated <= len(pieces[later][0]):
-            logs[later] = whole[:start] + logs[later]
+        before = logs[earlier].partition("Its stdout:")[0]
+        if later in thawed and earlier[0] == later[0] and whole.startswith(before):
+            logs[later] = before + logs[later]
     return logs
 
 

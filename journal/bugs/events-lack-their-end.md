@@ -1,12 +1,10 @@
 # events-lack-their-end
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: After a power loss, a succeeded run's events don't end with `run_finished`.
 
-- **Found by** a model.
-- **How it showed.** After a power loss, a succeeded run's events don't end with `run_finished`.
-- **Likely cause.** Not traced.
-- **Tried.** Nothing yet.
-- **Test.** `checks/open-bugs/tests/events-lack-their-end`, which is expected to fail.
+- **Found by** a model. A root that was killed just after it had saved its ending left a succeeded run's events without `run_finished`.
+- **Cause.** Only the root wrote that event.
+- **Fix.** The service adds it, with the recorded totals, before it makes the end known. So does `resume` of a run that has succeeded. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/events-lack-their-end`, and a unit test in `reporting/closing.rs`.

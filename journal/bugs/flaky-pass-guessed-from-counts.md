@@ -1,10 +1,10 @@
 # flaky-pass-guessed-from-counts
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: History says that a test passed, and is flaky, if another run has as many tests and doesn't name it.
 
-- **Found by** a model, on 0.5.0.
-- **More** is in [views-across-runs](../views-across-runs.md).
-- **Test.** `checks/open-bugs/tests/flaky-pass-guessed-from-counts`, which is expected to fail.
+- **Found by** a model. History said that a test had passed, and was flaky, if another run had as many tests and didn't name it.
+- **Cause.** Events named only failures, so a pass was guessed from counts.
+- **Fix.** `tests` has a `roster`, a digest of the names that ran. A pass is known only from an equal one. Runs of 0.5.0 have none, so they show no flaky test. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/flaky-pass-guessed-from-counts`, and unit tests in `junit.rs` and `tallies/steps.rs`.

@@ -1,15 +1,10 @@
 # logs-wrong-after-take-over
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: The machine of a replica is paused, and another replica ends its run as cancelled. When the machine wakes, the old root adds to the log of that ended run.
 
-- **Found by** a model.
-- **How it showed.** The machine of a replica is paused, and another replica ends its run as cancelled. When the machine
-  wakes, the old root adds to the log of that ended run.
-- **Likely cause.** crates/engine/src/root/reporting/mod.rs:72. A root sends its log without a fence.
-- **Elsewhere.** (from the journal, not tried) a thaw doesn't restore files that the lost machine had been sent.
-- **Tried.** Nothing yet.
-- **A fix to try.** have whoever ends a run close each of its series with a conditional write.
-- **Test.** `checks/open-bugs/tests/logs-wrong-after-take-over`, which is expected to fail.
+- **Found by** a model. A paused root woke, and added to the log or `stderr` of a run that another replica had ended.
+- **Cause.** A series was closed to a root only where a later root happened to have written.
+- **Fix.** Whoever ends a run puts a later author's segment in each series that a root could still add to. The excuse in `checks/replicas` is gone but for `stdout`. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/logs-wrong-after-take-over`, which no longer showed it before the fix, and the seeded `closing` in the service's tests.

@@ -1,16 +1,10 @@
 # masking-spoils-tar-artifact
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: An artifact is a plain tar of logs, and one of them has a secret. Masking shortens the archive, so the files after that one can't be read, and nothing says so. The archive that is saved for `shell` is masked at its full length.
 
-- **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
-- **Harm:** loss of an artifact's other files
-- **Takes:** a secret in a plain tar
-- **Promise:** REP-5, loosely: it is masked as promised, but spoilt in silence
-- **Showed:** 2 of 2
-- **0.4.0:** no artifacts
-- **Cause:** `commands/src/attempt/reports/mod.rs:165` uses the mask that shortens
-- **Fix to try:** `Mask::keeping_length` for what isn't text
-- **Test.** `checks/open-bugs/tests/masking-spoils-tar-artifact`.
+- **Found by** a model. A secret in a plain tar was shortened to `***`, so the files after it couldn't be read.
+- **Cause.** Artifacts had the mask for text.
+- **Fix.** From the first piece with a zero byte, each hidden byte becomes one `*`, and the log says so. A checksum over a secret, as in a tar's header or a zip, still breaks, as it must. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/masking-spoils-tar-artifact`.

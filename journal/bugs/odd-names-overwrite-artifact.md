@@ -1,16 +1,10 @@
 # odd-names-overwrite-artifact
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: Two artifacts whose names differ only in bytes that aren't UTF-8, as Latin-1 names do, get one name. One is lost, with no word.
 
-- **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
-- **Harm:** loss of an artifact
-- **Takes:** names that aren't UTF-8
-- **Promise:** REP-5
-- **Showed:** 3 of 3
-- **0.4.0:** no artifacts
-- **Cause:** `commands/src/attempt/reports/mod.rs:109`, `from_utf8_lossy`
-- **Fix to try:** Escape such bytes
-- **Test.** `checks/open-bugs/tests/odd-names-overwrite-artifact`.
+- **Found by** a model. Two artifacts whose names differed only in bytes that aren't UTF-8 got one name.
+- **Cause.** `from_utf8_lossy`.
+- **Fix.** Such a byte is escaped with a zero byte, which no name has, so the stored name ends in a hash of the real one. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/odd-names-overwrite-artifact`.

@@ -1,14 +1,10 @@
 # thaw-log-repeats-or-gaps
 
-Status: open
+Status: fixed
 Class: A
 Group: 12
-Summary: A root is killed while a command logs. After the thaw, a piece of its log is there twice, with no mark.
 
-- **Found by** a model.
-- **How it showed.** A root is killed while a command logs. After the thaw, a piece of its log is there twice, with no mark.
-- **Likely cause.** journal/dormancy.md, Limits. The root had saved a piece and not confirmed it, so the thaw sends it again.
-- **Elsewhere.** none seen. Gaps weren't tried.
-- **Tried.** Nothing yet.
-- **A fix to try.** number an attempt's pieces, and pass over one that the log has.
-- **Test.** `checks/open-bugs/tests/thaw-log-repeats-or-gaps`, which is expected to fail.
+- **Found by** a model. After a thaw, a piece of a command's log was there twice, with no mark.
+- **Cause.** The root had saved the piece and not confirmed it, so the thaw sent it again. A new root also lacked the records that reached the bucket while it started.
+- **Fix.** The root reads what the log has of the attempt after its last confirmed piece, and drops that much if it is sent again. Late records are put in its file. The excuse in `checks/replicas` is gone. See [whole-or-absent](../whole-or-absent.md).
+- **Test.** `checks/cases/thaw-log-repeats-or-gaps`, and a seeded test in `logs/mod.rs`.

@@ -8,6 +8,7 @@ use offshoot_core::{AttemptId, Finished};
 use offshoot_graph::{AttachedFile, Attachment, StepId, Tests};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -38,24 +39,25 @@ pub struct Watched {
 
 /// With its artifacts.
 struct Reports {
-    /// With where each starts in `content`.
-    files: Vec<(AttachedFile, u64)>,
+    /// The whole ones, with where each is in `content`.
+    files: Vec<(AttachedFile, Range<u64>)>,
     content: Tail,
-    /// Of the last file.
-    mask: Option<Mask>,
+    /// Of the file that is arriving, with where it starts.
+    open: Option<(Mask, u64)>,
 }
 
 impl Reports {
     fn add(&mut self, piece: &Attachment, secrets: &Arc<SecretForms>, scratch: &Path) -> io::Result<()> {
         if piece.offset == 0 {
-            self.end_file(scratch)?;
-            self.files.push((piece.file.clone(), self.content.len));
+            self.open = Some((Mask::for_file(secrets.clone()), self.content.len));
         }
-        self.content.add(&self.mask.get_or_insert_with(|| Mask::new(secrets.clone())).pass(piece.data.clone()), scratch)
-    }
-
-    fn end_file(&mut self, scratch: &Path) -> io::Result<()> {
-        self.mask.take().map_or(Ok(()), |mut mask| self.content.add(&mask.flush(), scratch))
+        let (mask, start) = self.open.as_mut().ok_or_else(|| io::Error::other("a file has lost its start"))?;
+        self.content.add(&mask.pass(piece.data.clone()), scratch)?;
+        if piece.is_last {
+            self.content.add(&mask.finish(), scratch)?;
+            self.files.push((piece.file.clone(), *start..self.content.len));
+        }
+        Ok(())
     }
 }
 
@@ -70,8 +72,8 @@ impl Watch {
     }
 
     pub fn start(&mut self, attempt: AttemptId, name: String, step: StepId, identity: [u8; 32], platform: String) {
-        let (files, mask, logs, tests, trouble) = Default::default();
-        let reports = Reports { files, content: Tail::new(u64::MAX), mask };
+        let (files, open, logs, tests, trouble) = Default::default();
+        let reports = Reports { files, content: Tail::new(u64::MAX), open };
         self.running.insert(attempt, Watched { name, step, identity, platform, logs, reports, tests, trouble });
     }
 
@@ -134,12 +136,14 @@ impl Watched {
             }
             text.read(text.kept(), |_, piece| tell(Told::Log(piece)))?;
         }
-        self.reports.end_file(scratch)?;
         let Reports { files, content, .. } = self.reports;
-        let ends = files.iter().skip(1).map(|(_, start)| *start).chain([content.len]);
-        for ((file, start), end) in files.iter().zip(ends) {
-            let mut tell = |offset, data| tell(Told::Report(Attachment { file: file.clone(), offset, data }));
-            if *start == end { tell(0, Default::default()) } else { content.read(*start..end, tell) }?;
+        for (file, range) in files {
+            let length = range.end - range.start;
+            let mut tell = |offset, data: Bytes| {
+                let is_last = offset + data.len() as u64 == length;
+                tell(Told::Report(Attachment { file: file.clone(), offset, data, is_last }))
+            };
+            if length == 0 { tell(0, Bytes::new()) } else { content.read(range, tell) }?;
         }
         self.tests.map_or(Ok(()), |tests| tell(Told::Tests(tests)))
     }

@@ -268,6 +268,7 @@ impl Runner {
             let mut state = lock(&self.state);
             let still = state.guard.as_ref().map(Guard::hold);
             state.commands.extract_if(|_, it| !it.account().note_hold()).for_each(|(_, controls)| controls.kill());
+            state.commands.values().for_each(|controls| controls.set_dormant(true));
             state.trees.clear();
             still
         };
@@ -281,7 +282,10 @@ impl Runner {
 
     /// It runs again as soon as there is a lease.
     pub fn thaw(&self, id: u64) {
-        self.control(id, |controls| controls.account().thaw());
+        self.control(id, |controls| {
+            controls.account().thaw();
+            controls.set_dormant(false);
+        });
     }
 
     /// Kills every command, and returns once their processes and folders and the guard are gone.

@@ -26,6 +26,10 @@ pub const REPORTS: &str = "commands.reports";
 pub const ARTIFACTS: &str = "commands.artifacts";
 /// The folders of the files that commands were asked to send, and what each calls one of them.
 pub const ATTACHED: [(&str, &str); 2] = [(REPORTS, "report"), (ARTIFACTS, "artifact")];
+/// Holds each of those until its closing piece has come.
+pub const ARRIVING: &str = "commands.arriving";
+/// Names those that are to be sent to the store.
+pub const MANIFEST: &str = "commands.manifest";
 /// What the latest failed commands have left, for `offshoot shell`.
 pub const FAILED: &str = "commands.failed";
 pub(crate) const OUTCOME: &str = "outcome.json";

@@ -6,10 +6,11 @@ use crate::model::{FileList, ListedFile, Run};
 use crate::outputs::Outputs;
 use crate::{Error, Result};
 use bytes::Bytes;
+use offshoot_engine::reporting::{Attached, Manifest};
 use offshoot_os::PathHandle;
 use offshoot_run::folder::ATTACHED;
 use offshoot_storage::{BackedUpBodies, BackedUpOutputs, Content};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -64,39 +65,51 @@ pub struct OpenFile {
 
 enum Place {
     Disk(File),
-    Backup { bodies: BackedUpBodies, start: u64 },
+    Backup {
+        bodies: BackedUpBodies,
+        start: u64,
+    },
+    /// With the URL of the run's state.
+    Store(Attached, String),
 }
 
 impl RunFiles {
     pub fn list(&self) -> Result<FileList> {
         let (outputs, elsewhere) = self.outputs()?;
-        let mut packings = vec![("output", outputs)];
-        for (name, kind) in ATTACHED {
-            let (mut attached, source) = (Packing::default(), self.folder.local_state.join(name));
-            if source.is_dir() {
-                attached.add(&source, name.into(), &|_| true).map_err(Error::cannot("list the run's files"))?;
-            }
-            packings.push((kind, attached));
-        }
         let mut list = FileList { files: Vec::new(), elsewhere, only_in_archive: 0 };
-        for (kind, packing) in packings {
-            for (name, bytes) in lengths(&packing).map_err(Error::cannot("list the run's files"))? {
-                let is_hidden = kind == "output" && is_attached(name);
-                match (name.to_str(), bytes) {
-                    (Some(path), Some(bytes)) if !is_hidden => {
-                        list.files.push(ListedFile { path: path.replace(std::path::MAIN_SEPARATOR, "/"), kind, bytes });
-                    }
-                    _ => list.only_in_archive += usize::from(kind == "output"),
-                }
+        for (name, bytes) in lengths(&outputs).map_err(Error::cannot("list the run's files"))? {
+            match listed(name, "output", bytes).filter(|_| !is_attached(name)) {
+                Some(file) => list.files.push(file),
+                None => list.only_in_archive += 1,
             }
+        }
+        let mut in_store = self.attached_in_store()?;
+        let mut attached = attached_only_in(&self.folder)?;
+        attached.retain(|file| !in_store.contains_key(&file.path));
+        for (folder, kind) in ATTACHED {
+            let start = list.files.len();
+            let stored = in_store.extract_if(.., |path, _| Path::new(path).starts_with(folder));
+            list.files.extend(stored.map(|(path, file)| ListedFile { path, kind, bytes: file.bytes }));
+            list.files.extend(attached.extract_if(.., |file| file.kind == kind));
+            list.files[start..].sort_by(|one, other| Path::new(&one.path).cmp(other.path.as_ref()));
         }
         Ok(list)
+    }
+
+    fn attached_in_store(&self) -> Result<BTreeMap<String, Attached>> {
+        let all = crate::reports::is_url(&self.run.state).then(|| Attached::all(&self.run.state));
+        all.unwrap_or(Ok(BTreeMap::new())).map_err(Error::cannot("list the run's reports and artifacts"))
     }
 
     /// `None` unless the list has it.
     pub fn open(&self, name: &Path) -> Result<Option<OpenFile>> {
         let opened = if is_attached(name) {
-            open_through_no_link(&self.folder.local_state, name)
+            match self.attached_in_store()?.remove(&*name.to_string_lossy()) {
+                Some(file) => {
+                    Ok(Some(OpenFile { bytes: file.bytes, place: Place::Store(file, self.run.state.clone()) }))
+                }
+                None => open_through_no_link(&self.folder.local_state, name),
+            }
         } else if self.last_choice.has(&self.run, name) {
             open_through_no_link(&self.folder.work(), name)
         } else {
@@ -126,6 +139,28 @@ impl RunFiles {
             )),
         }
     }
+}
+
+/// The reports and artifacts that no root was to send to the store: those of a local state, or of release 0.5.0.
+pub fn attached_only_in(folder: &RunFolder) -> Result<Vec<ListedFile>> {
+    let list = || {
+        let mut files = Vec::new();
+        for (name, kind) in ATTACHED {
+            let (mut attached, source) = (Packing::default(), folder.local_state.join(name));
+            if source.is_dir() {
+                attached.add(&source, name.into(), &|_| true)?;
+            }
+            files.extend(lengths(&attached)?.into_iter().filter_map(|(name, bytes)| listed(name, kind, bytes)));
+        }
+        let for_store = Manifest::of(&folder.local_state).files()?;
+        files.retain(|file| !for_store.contains_key(&file.path));
+        io::Result::Ok(files)
+    };
+    list().map_err(Error::cannot("list the run's files"))
+}
+
+fn listed(name: &Path, kind: &'static str, bytes: Option<u64>) -> Option<ListedFile> {
+    Some(ListedFile { path: name.to_str()?.replace(std::path::MAIN_SEPARATOR, "/"), kind, bytes: bytes? })
 }
 
 fn is_attached(name: &Path) -> bool {
@@ -189,6 +224,7 @@ impl OpenFile {
             Place::Backup { bodies, start } => {
                 Box::new(bodies.read(start + range.start..start + range.end).map(|it| it.map_err(io::Error::other)))
             }
+            Place::Store(file, state) => Box::new(file.read(state, range)),
             Place::Disk(file) => Box::new(range.clone().step_by(CHUNK_BYTES as usize).map(move |offset| {
                 let wanted = CHUNK_BYTES.min(range.end - offset) as usize;
                 match offshoot_os::read_at(&file, offset, wanted)? {

@@ -1,13 +1,14 @@
-//! Where a run's events, log, `stdout` and `stderr` are kept, and the service's part in keeping them.
+//! Where a run's events, log, `stdout`, `stderr`, test reports and artifacts are kept, and the service's part in keeping them.
 //!
 //! With a local state they are the files in the run's folder. With a state in object storage they are series there, to
 //! which the [root adds](offshoot_engine::reporting), so that they outlast any machine.
 
 use crate::folder::RunFolder;
+use crate::model::ListedFile;
 use crate::{Error, Result};
 use offshoot_core::{Reply, Request, Status};
 use offshoot_engine::Endpoint;
-use offshoot_engine::reporting::{Notice, Outbox, Report};
+use offshoot_engine::reporting::{Manifest, Notice, Outbox, Report};
 use offshoot_graph::Location;
 use offshoot_run::term::Term;
 use offshoot_s3::{Listed, Object, notes, wait};
@@ -88,6 +89,9 @@ pub fn import(folder: &RunFolder, state: &str, has_local_state: bool) -> Result 
         remove(state, false)?;
         Outbox::forget(&folder.path).map_err(Error::cannot("copy its reports"))?;
     }
+    let mut manifest = Manifest::of(&folder.local_state);
+    let enter = |file: &ListedFile| manifest.add(file.path.as_ref());
+    crate::files::attached_only_in(folder)?.iter().try_for_each(enter).map_err(Error::cannot("copy its reports"))?;
     let sent = import_stdout(folder, state).and_then(|()| Outbox::open(&folder.path, state)?.send(false));
     sent.map(drop).map_err(explain("copy its reports"))
 }

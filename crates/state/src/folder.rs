@@ -31,7 +31,7 @@ pub const LOCK: &str = "lock";
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints-1";
 
 /// All that a run keeps in its state folder, the store's names first. Besides these there are `options-*.json`.
-pub const STATE_NAMES: [&str; 23] = [
+pub const STATE_NAMES: [&str; 25] = [
     JOURNAL,
     NEXT_JOURNAL,
     LEDGER,
@@ -48,6 +48,8 @@ pub const STATE_NAMES: [&str; 23] = [
     "commands.log.new",
     "commands.reports",
     "commands.artifacts",
+    "commands.arriving",
+    "commands.manifest",
     "commands.failed",
     "control.json",
     "control.new",

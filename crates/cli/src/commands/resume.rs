@@ -54,6 +54,8 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     let (state, events) = (&args.state.state, args.options.parse()?.events);
     if let Some(outcome) = success(state, args.served.is_served()) {
         say!("the run has already succeeded");
+        // Its root may have died before its last event. The folder may be another user's.
+        _ = offshoot_engine::reporting::closing::close_file(&offshoot_engine::Root::events_path(state), &outcome);
         let finish = |path: &Path| EventFile::open_copy(path, true)?.finish(outcome);
         return events.as_deref().map_or(Ok(()), finish).map_err(Error::failed_to("write the events"));
     }

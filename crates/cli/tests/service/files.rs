@@ -83,3 +83,28 @@ fn each_output_and_report_comes_by_itself_and_nothing_else_does() {
 fn each_output_comes_by_itself_from_a_backup() {
     seaweed::with_bucket(|| gives_each_file(&Service::new(&["--state=s3://test/single-files"])));
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn artifacts_outlast_their_roots_folder_beside_those_that_an_earlier_release_left_there() {
+    seaweed::with_bucket(|| {
+        let service = Service::new(&["--state=s3://test/artifacts"]);
+        service.write("p.flow", r#"treatment main() { sh("seq 500000 > big; : > empty", artifacts: ["*"]) }"#);
+        let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+        service.expect(&id, "succeeded");
+        let local = service.run_path(&id, "state/commands.artifacts/sh/1");
+        std::fs::rename(local.join("big"), local.join("earlier")).unwrap();
+        std::fs::remove_file(local.join("empty")).unwrap();
+
+        let (files, big) = (format!("/v1/runs/{id}/files"), service.shell("seq 500000"));
+        let all = [("big", &*big), ("earlier", &big), ("empty", "")].map(|(name, text)| {
+            let path = format!("commands.artifacts/sh/1/{name}");
+            assert!(service.text(&format!("{files}/{path}")) == text, "{name}");
+            json!({ "path": path, "kind": "artifact", "bytes": text.len() })
+        });
+        assert_eq!(service.get(&files)["files"], json!(all));
+        let request = service.request(Method::GET, &format!("{files}/commands.artifacts/sh/1/big"));
+        let part = request.header("range", "bytes=1000001-2500000").send().unwrap();
+        assert!(part.text().unwrap() == big[1_000_001..2_500_001]);
+    });
+}

@@ -6,6 +6,7 @@ mod api;
 mod approvals;
 mod approved;
 mod by_id;
+mod closing;
 mod database_faults;
 mod downloads;
 mod endings;

@@ -2,9 +2,11 @@
 
 use super::folder::Folder;
 use super::{Attempt, Step};
+use crate::mask::Mask;
+use bytes::Bytes;
 use offshoot_graph::{AttachedFile, Attachment, CommandEvent, CommandOutcome, Findings, Tests};
-use std::io::{self, BufWriter, Write};
-use tokio::sync::mpsc;
+use std::io::{self, BufRead, BufWriter, Read, Write};
+use tokio::sync::{SemaphorePermit, mpsc};
 
 const PIECE_BYTES_MAX: usize = 256 << 10;
 
@@ -23,9 +25,24 @@ impl Courier {
         BufWriter::with_capacity(PIECE_BYTES_MAX, Pieces { courier: self, file, offset: 0 })
     }
 
-    /// Nothing is written to such a file, so [`Self::begin`] would send no word of it.
-    pub fn send_empty(&self, file: AttachedFile) -> io::Result<()> {
-        Pieces { courier: self, file, offset: 0 }.write(&[]).map(drop)
+    /// Sends a report or an artifact. After an error its closing piece is missing, so the root keeps none of it.
+    pub fn send_whole(&self, file: AttachedFile, mut input: impl BufRead, mask: &mut Mask) -> io::Result<()> {
+        let (mut pieces, mut is_read) = (Pieces { courier: self, file, offset: 0 }, false);
+        while !is_read {
+            let mut data = Vec::new();
+            input.by_ref().take(PIECE_BYTES_MAX as u64).read_to_end(&mut data)?;
+            is_read = input.fill_buf()?.is_empty();
+            let shown = mask.pass(data.into());
+            if is_read {
+                let shown = Bytes::from([shown, mask.finish()].concat());
+                let last = shown.len().saturating_sub(PIECE_BYTES_MAX);
+                pieces.write_all(&shown[..last])?;
+                pieces.send(shown.slice(last..), true)?;
+            } else {
+                pieces.write_all(&shown)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -33,13 +50,18 @@ impl Courier {
     }
 }
 
+impl Pieces<'_> {
+    fn send(&mut self, data: Bytes, is_last: bool) -> io::Result<()> {
+        let piece = Attachment { file: self.file.clone(), offset: self.offset, data, is_last };
+        self.offset += piece.data.len() as u64;
+        self.courier.0.blocking_send(piece).map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
 impl Write for Pieces<'_> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         let data = &data[..data.len().min(PIECE_BYTES_MAX)];
-        let piece = Attachment { file: self.file.clone(), offset: self.offset, data: data.to_vec().into() };
-        self.courier.0.blocking_send(piece).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        self.offset += data.len() as u64;
-        Ok(data.len())
+        self.send(Bytes::copy_from_slice(data), false).map(|()| data.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -68,18 +90,36 @@ impl Attempt {
         self.emit(CommandEvent::Found(findings.into()));
     }
 
+    async fn turn_to_attach(&self) -> SemaphorePermit<'_> {
+        self.resources.attaching.acquire().await.expect("it is never closed")
+    }
+
+    /// No root confirms a dormant attempt's pieces, so it leaves its engine's `turn` to others until it thaws.
+    async fn turn_to_send<'a>(&'a self, mut turn: SemaphorePermit<'a>) -> SemaphorePermit<'a> {
+        let mut is_dormant = self.is_dormant.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.turn_to_log() => return turn,
+                _ = is_dormant.wait_for(|it| *it) => drop(turn),
+            }
+            _ = is_dormant.wait_for(|it| !it).await;
+            turn = self.turn_to_attach().await;
+        }
+    }
+
     /// Gives `None` if the attempt is stopped meanwhile.
     pub(super) async fn attach<T: Send + 'static>(&self, job: impl FnOnce(Courier) -> T + Send + 'static) -> Option<T> {
         let send = async {
-            let _turn = self.resources.attaching.acquire().await;
+            let mut turn = self.turn_to_attach().await;
             let (sender, mut pieces) = mpsc::channel(1);
             let job = tokio::task::spawn_blocking(move || job(Courier(sender)));
             while let Some(piece) = pieces.recv().await {
-                self.turn_to_log().await;
+                turn = self.turn_to_send(turn).await;
                 self.emit(CommandEvent::Attached(piece.into()));
             }
             // The run may end as soon as it hears of the command's end, so the last piece must have been saved.
-            self.turn_to_log().await;
+            let _turn = self.turn_to_send(turn).await;
             self.log(Default::default());
             job.await.ok()
         };

@@ -119,6 +119,8 @@ pub struct Attempt {
     allowed: SetOnce<()>,
     /// Holds a permit while no `Log` event awaits its confirmation.
     log_is_free: Notify,
+    /// From its engine's freeze until its own thaw.
+    is_dormant: tokio::sync::watch::Sender<bool>,
     /// Its process is to be stopped, but what that prints is still wanted.
     interrupted: SetOnce<()>,
     /// The caller has stopped it, so its outcome means nothing.
@@ -196,6 +198,10 @@ impl Controls {
         self.attempt.log_is_free.notify_one();
     }
 
+    pub fn set_dormant(&self, is_dormant: bool) {
+        self.attempt.is_dormant.send_replace(is_dormant);
+    }
+
     pub fn stop(&mut self) {
         self.attempt.is_unwanted.set(()).ok();
         self.attempt.abandoned.set(()).ok();
@@ -254,6 +260,7 @@ impl Attempt {
             origin,
             allowed,
             log_is_free,
+            is_dormant: Default::default(),
             interrupted,
             killed,
             abandoned,

@@ -41,13 +41,24 @@ pub struct Mask {
     /// Whether the last byte given out was hidden.
     hiding: bool,
     keeps_length: bool,
+    is_for_file: bool,
     has_hidden: bool,
 }
 
 impl Mask {
     pub fn new(forms: Arc<SecretForms>) -> Self {
         let (open, earlier) = Default::default();
-        Self { forms, open, earlier, given: 0, secret: 0, hiding: false, keeps_length: false, has_hidden: false }
+        Self {
+            forms,
+            open,
+            earlier,
+            given: 0,
+            secret: 0,
+            hiding: false,
+            keeps_length: false,
+            is_for_file: false,
+            has_hidden: false,
+        }
     }
 
     /// Gives a `*` for each hidden byte, as an archive needs.
@@ -55,11 +66,22 @@ impl Mask {
         Self { keeps_length: true, ..Self::new(forms) }
     }
 
+    /// Keeps the length of a file that a zero byte shows to be no text, so that its parts stay where it says they are.
+    pub fn for_file(forms: Arc<SecretForms>) -> Self {
+        Self { is_for_file: true, ..Self::new(forms) }
+    }
+
+    /// What its owner should be told of such a file.
+    pub fn warning(&self) -> Option<&'static str> {
+        (self.keeps_length && self.has_hidden).then_some("a secret in it is overwritten with `*`")
+    }
+
     /// Gives what can be shown so far.
     pub fn pass(&mut self, data: Bytes) -> Bytes {
         if self.forms.is_empty() {
             return data;
         }
+        self.keeps_length = self.keeps_length || self.is_for_file && data.contains(&0);
         if self.forms.hides_all && !data.is_empty() {
             return self.withhold(data.len());
         }

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use crate::wire::{Begun, FromRoot};
 use crate::{Action, CommandEnding, EngineId, Event, FailedStep, FailureKind, Finished, LogPlace, LogTail, Memo, Time};
-use offshoot_graph::{Attachment, Findings, Usage};
+use offshoot_graph::{Attachment, Findings, Tests, Usage};
 use std::collections::BTreeMap;
 
 pub(super) struct RunningCommand {
@@ -127,8 +127,8 @@ impl Coordinator {
         let seconds = (self.now - since).as_micros() as f64 / 1e6;
         let masked = |text: String| String::from_utf8_lossy(&(self.mask)(text.into())).into();
         let reason = reason.map(masked);
-        for test in findings.tests.iter_mut().flat_map(|tests| &mut tests.failures) {
-            [&mut test.name, &mut test.message].into_iter().for_each(|text| *text = masked(std::mem::take(text)));
+        for text in findings.tests.iter_mut().flat_map(Tests::texts_mut) {
+            *text = masked(std::mem::take(text));
         }
         if is_remembered {
             self.outbox.act(Action::Remember((engine, id), Memo::Ended { finished, tests: findings.tests.clone() }));

@@ -330,7 +330,9 @@ impl Tape {
         self.started_at.iter_mut().for_each(|at| *at += now.saturating_sub(since));
         out.push_back(RecorderAction::Thaw { attempt: self.attempt });
         self.inputs.iter_mut().for_each(Intake::thaw);
-        self.recent_log.tail().into_iter().for_each(|tail| tell(TapeNews::LogTail { id, tail }, out));
+        // The log may also have the piece that awaits its confirmation.
+        let tail = self.recent_log.tail().or_else(|| self.awaits_log().then(Box::default));
+        tail.into_iter().for_each(|tail| tell(TapeNews::LogTail { id, tail }, out));
         let closed = (0..self.inputs.len()).filter(|&input| self.inputs[input].is_closed);
         let events = closed
             .map(|input| CommandEvent::Closed { input })
@@ -349,9 +351,15 @@ impl Tape {
         }
     }
 
-    /// An empty piece stands for all before it, which have a new place.
+    /// An empty piece stands for all before it, which have a new place. That mustn't lie beyond an unconfirmed piece.
     pub fn on_log_mended(&mut self, place: Option<LogPlace>, bytes_max: u64) {
-        self.recent_log.add(self.log_step, &[], place, bytes_max);
+        if !self.awaits_log() {
+            self.recent_log.add(self.log_step, &[], place, bytes_max);
+        }
+    }
+
+    fn awaits_log(&self) -> bool {
+        matches!(self.log, Some(CommandEvent::Log(_)))
     }
 
     pub fn on_order(&mut self, now: Time, order: CommandOrder, out: &mut Actions) {

@@ -264,6 +264,9 @@ impl Live {
             let outbox = Outbox::for_root(folder, state, root.store.incarnation());
             outbox.and_then(|it| log_writer.follow_earlier_roots(it)).map_err(cannot("start reporting"))?;
         }
+        if reports_to.is_some() {
+            log_writer = log_writer.reported();
+        }
         let numbering = log_writer.numbering.clone();
         let standing = Standing::new(launch.group, root.reception.clone());
         if launch.is_served && launch.bulletin.is_none() {

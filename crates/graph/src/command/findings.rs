@@ -20,6 +20,11 @@ pub struct Tests {
     pub skipped: u64,
     /// The first [`Self::LISTED_MAX`].
     pub failures: Vec<FailedTest>,
+    /// As many of those that failed and then passed under one name, in one suite. Only their passes are counted.
+    #[serde(default)]
+    pub retried: Vec<FailedTest>,
+    /// Equal for attempts that ran the same tests, whatever those gave. Release 0.5.0 recorded none.
+    pub roster: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +36,11 @@ pub struct FailedTest {
 
 impl Tests {
     pub const LISTED_MAX: usize = 20;
+
+    /// All in it that a command has chosen.
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        self.failures.iter_mut().chain(&mut self.retried).flat_map(|test| [&mut test.name, &mut test.message])
+    }
 
     /// A sentence that names as many failed tests as leave room for the rest of a failure's message.
     pub fn failures_in_words(&self) -> Option<String> {
@@ -46,7 +56,9 @@ impl Tests {
             more => format!(" and {more} more"),
         };
         let (failed, all) = (self.failed, self.failed.saturating_add(self.passed));
-        (failed > 0).then(|| format!("{failed} of {all} tests failed: {}{more}", names.join(", ")))
+        // Two tests may share a name.
+        let retried = || Some(format!("`{}` failed, and then a test of that name passed", self.retried.first()?.name));
+        (failed > 0).then(|| format!("{failed} of {all} tests failed: {}{more}", names.join(", "))).or_else(retried)
     }
 }
 
@@ -56,6 +68,8 @@ pub struct Attachment {
     pub file: AttachedFile,
     pub offset: u64,
     pub data: Bytes,
+    /// It closes a report or an artifact, which is kept only then.
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

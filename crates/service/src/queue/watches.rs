@@ -5,10 +5,10 @@
 
 use super::database::{Db, values};
 use super::{Queue, log_failure, persist, pipelines, webhook};
-use crate::Result;
 use crate::changes::Listener;
 use crate::http::{Growth, Source};
 use crate::model::{Run, RunStatus};
+use crate::{Error, Result, blocking};
 use futures::future::OptionFuture;
 use offshoot_engine::reporting::Report;
 use offshoot_pipelines::Trigger;
@@ -225,14 +225,14 @@ impl Events {
         Self { source: None, offset, unread: Vec::new() }
     }
 
-    /// The next few, each with the offset of its end. Empty if there are none yet.
+    /// The next few, each with the offset of its end, which no loss of power takes back. Empty if there are none yet.
     pub async fn next(&mut self, queue: &Queue, run: &Run) -> Result<Vec<(u64, Value)>> {
         let mut source = match self.source.take() {
             Some(source) => source,
             None => {
                 let open = |offset| Source::open(queue.folder(&run.id), run.state.clone(), Report::Events, offset);
                 let source = open(self.offset).await?;
-                // A loss of power may have cut them short.
+                // Release 0.5.0 saved offsets that a loss of power could leave beyond the end.
                 let source = if source.offset > source.length { open(source.length).await? } else { source };
                 (self.offset, self.unread) = (source.offset, Vec::new());
                 source
@@ -251,6 +251,11 @@ impl Events {
                 events.extend(serde_json::from_slice(line).map(|event| (self.offset, event)));
             }
             self.unread.drain(..whole);
+        }
+        if !events.is_empty() && !source.is_in_store().await? {
+            let path = source.folder.file(Report::Events);
+            let sync = move || std::fs::File::options().append(true).open(path)?.sync_data();
+            blocking(move || sync().map_err(Error::cannot("sync the run's events"))).await?;
         }
         self.source = Some(source);
         Ok(events)

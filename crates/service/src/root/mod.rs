@@ -13,8 +13,9 @@ pub use resumptions::Resumption;
 
 use crate::folder::RunFolder;
 use crate::{Error, Result, blocking};
-use offshoot_core::Request;
+use offshoot_core::{Request, Status};
 use offshoot_custody::{NEVER_STARTED, StartMode};
+use offshoot_engine::reporting::{Outbox, Report, closing};
 use offshoot_graph::Release;
 use offshoot_run::{Ending, Record};
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,12 @@ pub struct Traces {
     /// On a host: as [`Root::outwait_guard`] said.
     #[serde(default)]
     pub is_guard_gone: bool,
+    /// Of the last one, if it has reported to the store. Else 0.
+    #[serde(default)]
+    pub incarnation: u32,
+    /// What the folder's events end with, if that is an ending.
+    #[serde(default)]
+    pub last_status: Option<Status>,
 }
 
 impl Traces {
@@ -54,7 +61,14 @@ impl Traces {
         let read = move || {
             let (ending, state) = (folder.ending(), &folder.local_state);
             let has_begun = offshoot_run::residence::has_begun(state);
-            Ok(Self { ending, has_begun, is_interrupted: offshoot_run::is_interrupted(state), is_guard_gone: false })
+            Ok(Self {
+                ending,
+                has_begun,
+                is_interrupted: offshoot_run::is_interrupted(state),
+                is_guard_gone: false,
+                incarnation: Outbox::last_incarnation(&folder.path),
+                last_status: closing::last_status(&folder.file(Report::Events)),
+            })
         };
         blocking(read).await.unwrap_or(Self { is_interrupted: true, ..Self::default() })
     }

@@ -26,7 +26,8 @@
  *   defaults?: string[] | null, secrets: string[] }} Program
  * @typedef {{ name: string, by: string[], deadline: number,
  *   answer: { verdict: string, by: string, comment: string, at: number } | null }} Approval
- * @typedef {{ passed: number, failed: number, skipped: number, failures: { name: string, message: string }[] }} Tests
+ * @typedef {{ passed: number, failed: number, skipped: number, failures: FailedTest[], retried?: FailedTest[] }} Tests
+ * @typedef {{ name: string, message: string }} FailedTest
  * @typedef {{ name: string, attempt: number, time?: number, text: string, hex?: string }} LogLine
  * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" | "approval" }} Dependency
  * @typedef {"command" | "input" | "slot" | "engine" | "approval" | "starting" | "retry" | "resume" | "finishing"} Spent

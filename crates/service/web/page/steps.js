@@ -126,6 +126,7 @@ function findings(run, { name, tests, lastLines = [] }) {
     tests && `Tests: ${tests.failed} failed, ${tests.passed} passed, ${tests.skipped} skipped`,
     ...failures.map(({ name, message }) => (message ? `${name}: ${message}` : name)),
     unnamed > 0 && html("a", { href: linkToReports(run, name) }, `And ${unnamed} more, in its reports.`),
+    ...(tests?.retried ?? []).map(({ name }) => `${name}: failed, and then passed`),
     ...(failures.length === 0 ? lastLines : []),
   ];
   return lines.flatMap((line) => (line ? [html("code", { class: "finding faint" }, line)] : []));

@@ -3,6 +3,7 @@
 //! The totals that a file states are ignored, since tools differ in what they count. A test's output can be of any
 //! length, and the XML reader would hold it whole. So text is passed over here, and the reader gets one tag at a time.
 
+use super::counting::Count;
 use offshoot_graph::{FailedTest, Tests};
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
@@ -23,7 +24,14 @@ struct Case {
 }
 
 /// The tests before an error have been added.
-pub fn add_tests(mut input: impl BufRead, tests: &mut Tests) -> io::Result<()> {
+pub fn add_tests(input: impl BufRead, tests: &mut Tests) -> io::Result<()> {
+    let mut count = Count::new(tests);
+    let read = count_tests(input, &mut count);
+    count.end_suite();
+    read
+}
+
+fn count_tests(mut input: impl BufRead, tests: &mut Count) -> io::Result<()> {
     let (mut markup, mut case, mut open_suites, mut has_suite) = (Vec::new(), Case::default(), 0_u64, false);
     let mut suite = String::new();
     while skip_text(&mut input)? {
@@ -49,6 +57,7 @@ pub fn add_tests(mut input: impl BufRead, tests: &mut Tests) -> io::Result<()> {
         match tag.name().as_ref() {
             "testsuite" | "testsuites" => {
                 std::mem::take(&mut case).add_if_of_suite(&suite, tests);
+                tests.end_suite();
                 if opens {
                     suite = attribute(&tag, "name");
                 }
@@ -118,21 +127,17 @@ impl Case {
     }
 
     /// An error outside any test counts as a failed test with its suite's name.
-    fn add_if_of_suite(self, suite: &str, tests: &mut Tests) {
+    fn add_if_of_suite(self, suite: &str, tests: &mut Count) {
         if self.failure.is_some() {
             Self { name: suite.into(), ..self }.add_to(tests);
         }
     }
 
-    fn add_to(self, tests: &mut Tests) {
+    fn add_to(self, tests: &mut Count) {
         match self.failure {
-            Some(message) => {
-                tests.failed += 1;
-                tests.failures.push(FailedTest { name: self.name, message });
-                tests.failures.truncate(Tests::LISTED_MAX);
-            }
-            None if self.is_skipped || self.was_not_run => tests.skipped += 1,
-            None => tests.passed += 1,
+            Some(message) => tests.fail(FailedTest { name: self.name, message }),
+            None if self.is_skipped || self.was_not_run => tests.skip(),
+            None => tests.pass(&self.name),
         }
     }
 }
@@ -147,13 +152,41 @@ mod tests {
         (tests, is_whole)
     }
 
-    /// Each sample is what that tool wrote for a small suite.
+    /// Each letter is a try at the test of that name, and a capital one fails.
+    fn suite(tries: &str) -> String {
+        let case = |it: char| {
+            let failure = if it.is_uppercase() { "<failure/>" } else { "" };
+            format!("<testcase name='{}'>{failure}</testcase>", it.to_lowercase())
+        };
+        format!("<testsuite>{}</testsuite>", String::from_iter(tries.chars().map(case)))
+    }
+
+    #[test]
+    fn a_failure_is_a_retry_only_if_its_name_passes_later_in_its_suite() {
+        let counts = |xml: String| {
+            let tests = read(&xml).0;
+            (tests.passed, tests.failed, String::from_iter(tests.retried.into_iter().map(|test| test.name)))
+        };
+        assert_eq!(counts(suite("ABcAaB")), (2, 2, "a".into()));
+        assert_eq!(counts(suite("aA")), (1, 1, String::new()));
+        assert_eq!(counts(suite("A") + &suite("a")), (1, 1, String::new()));
+        assert!(read(&suite("Aa")).0.failures_in_words().unwrap().contains("`a`"));
+    }
+
+    #[test]
+    fn the_roster_tells_which_tests_ran_and_nothing_else() {
+        let roster = |tries| read(&suite(tries)).0.roster.unwrap();
+        assert_eq!(["ba", "Ab", "AbA", "Aba"].map(roster), [roster("ab"); 4]);
+        assert!(["ac", "a", "abc", "abb"].into_iter().all(|other| roster(other) != roster("ab")));
+    }
+
     #[test]
     fn an_error_of_a_whole_suite_counts() {
         let tests = read("<testsuite name='cart'><error message='no database'/></testsuite>").0;
         assert_eq!(tests.failures, [FailedTest { name: "cart".into(), message: "no database".into() }]);
     }
 
+    /// Each sample is what that tool wrote for a small suite.
     #[test]
     fn real_reports_agree_with_what_their_tools_printed() {
         let samples = [

@@ -1,19 +1,19 @@
 //! Sends the files of `reports` and `artifacts` to the root, and finds the failed tests in the reports. Trouble with them is
 //! only logged.
 
+mod counting;
 mod junit;
 
 use super::Attempt;
 use super::attaching::Courier;
 use super::given::Given;
 use crate::mask::{Mask, SecretForms, masked};
-use bytes::Bytes;
 use offshoot_filetree::{Found, Glob};
 use offshoot_graph::{AttachedFile, CommandSpec, Tests};
 use offshoot_os::file_identity;
 use offshoot_os::supervise::open_beneath;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -85,10 +85,8 @@ impl Attempt {
             }
             tests = tests.or(collector.tests);
         }
-        for test in tests.iter_mut().flat_map(|tests| &mut tests.failures) {
-            for text in [&mut test.name, &mut test.message] {
-                *text = String::from_utf8_lossy(&masked(std::mem::take(text).into(), &self.secrets)).into();
-            }
+        for text in tests.iter_mut().flat_map(Tests::texts_mut) {
+            *text = String::from_utf8_lossy(&masked(std::mem::take(text).into(), &self.secrets)).into();
         }
         tests
     }
@@ -107,7 +105,7 @@ impl Collector {
         for found in files.by_ref().take(FILES_MAX).take_while(|_| courier.is_wanted()) {
             let read = found.map_err(|error| error.to_string()).and_then(|found| {
                 let path = String::from_utf8_lossy(&found.path);
-                self.read(&found, &path, courier).map_err(|error| format!("`{path}`: {error}"))
+                self.read(&found, courier).map_err(|error| format!("`{path}`: {error}"))
             });
             self.complaints.extend(read.err());
             self.complaints.truncate(COMPLAINTS_MAX);
@@ -119,7 +117,7 @@ impl Collector {
         }
     }
 
-    fn read(&mut self, found: &Found, path: &str, courier: &Courier) -> io::Result<()> {
+    fn read(&mut self, found: &Found, courier: &Courier) -> io::Result<()> {
         let file = match self.work.parent().filter(|_| self.is_from_container) {
             Some(folder) => open_beneath(folder, &found.on_disk)?,
             None => File::open(&found.on_disk)?,
@@ -142,12 +140,10 @@ impl Collector {
         {
             return Err(io::Error::other("it is UTF-16, and isn't kept: save it as UTF-8"));
         }
+        let path = as_text(&found.path);
         let (name, parsed) = match self.kind {
-            Kind::Reports => {
-                (AttachedFile::Report(path.into()), junit::add_tests(input, self.tests.get_or_insert_default()))
-            }
-            Kind::Artifacts if length == 0 => return courier.send_empty(AttachedFile::Artifact(path.into())),
-            Kind::Artifacts => (AttachedFile::Artifact(path.into()), Ok(())),
+            Kind::Reports => (AttachedFile::Report(path), junit::add_tests(input, self.tests.get_or_insert_default())),
+            Kind::Artifacts => (AttachedFile::Artifact(path), Ok(())),
         };
         if self.kept_bytes + length > KEPT_BYTES_MAX {
             return Err(io::Error::other(format!(
@@ -157,14 +153,14 @@ impl Collector {
         }
         self.kept_bytes += length;
         (&file).rewind()?;
-        let (mut input, mut output) = (BufReader::new(file.take(length)), courier.begin(name));
-        let mut mask = Mask::new(self.secrets.clone());
-        while let data @ [_, ..] = input.fill_buf()? {
-            let data = Bytes::copy_from_slice(data);
-            input.consume(data.len());
-            output.write_all(&mask.pass(data))?;
-        }
-        output.write_all(&mask.finish())?;
-        output.flush().and(parsed)
+        let mut mask = Mask::for_file(self.secrets.clone());
+        courier.send_whole(name, BufReader::new(file.take(length)), &mut mask)?;
+        parsed.and(mask.warning().map_or(Ok(()), |warning| Err(io::Error::other(warning))))
     }
+}
+
+/// A byte that isn't UTF-8 becomes its hex after a zero byte, which no name has. So paths that differ give texts that do.
+fn as_text(path: &[u8]) -> String {
+    let escaped = |bytes: &[u8]| String::from_iter(bytes.iter().map(|byte| format!("\0{byte:02x}")));
+    path.utf8_chunks().map(|chunk| chunk.valid().to_owned() + &escaped(chunk.invalid())).collect()
 }

@@ -99,7 +99,7 @@ impl EventFile {
         self.write(&line, true)
     }
 
-    pub(super) fn write(&mut self, lines: &[u8], are_last: bool) -> io::Result<()> {
+    pub(in crate::root) fn write(&mut self, lines: &[u8], are_last: bool) -> io::Result<()> {
         if let Some(relay) = &self.relay {
             return relay.write(lines, are_last);
         }

@@ -201,7 +201,11 @@ impl From<Event> for Line {
 }
 
 impl Line {
-    pub(super) fn run_finished(outcome: Outcome, added_engine_seconds: f64, kinds: Option<Vec<KindTime>>) -> Self {
+    pub(in crate::root) fn run_finished(
+        outcome: Outcome,
+        added_engine_seconds: f64,
+        kinds: Option<Vec<KindTime>>,
+    ) -> Self {
         let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, failures, again, .. } =
             outcome;
         let added_engine_seconds = Some(added_engine_seconds);
@@ -223,7 +227,7 @@ impl Line {
         serde_json::from_slice::<Self>(line).is_ok()
     }
 
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    pub(in crate::root) fn encode(&self, out: &mut Vec<u8>) {
         #[derive(Serialize)]
         struct Timed<'a> {
             time: f64,

@@ -51,7 +51,16 @@ impl Totals {
     }
 
     fn of_lines(events: impl BufRead) -> io::Result<Self> {
-        let (mut totals, field) = (Self::default(), memchr::memmem::Finder::new("engine_seconds"));
+        Self::default().and_read(events)
+    }
+
+    /// With some more whole events.
+    pub(in crate::root) fn and_lines(self, events: &[u8]) -> Self {
+        self.and_read(events).expect("they are in memory")
+    }
+
+    fn and_read(self, events: impl BufRead) -> io::Result<Self> {
+        let (mut totals, field) = (self, memchr::memmem::Finder::new("engine_seconds"));
         for line in events.split(b'\n') {
             let line = line?;
             totals = totals.max(match field.find(&line).and_then(|_| serde_json::from_slice(&line).ok()) {
@@ -69,7 +78,7 @@ impl Totals {
 
     /// The entries that say as much as these events.
     pub(in crate::root) fn summarize(events: &[u8]) -> Vec<u8> {
-        let (totals, mut entries) = (Self::of_lines(events).expect("they are in memory"), Vec::new());
+        let (totals, mut entries) = (Self::default().and_lines(events), Vec::new());
         entries.put_u8(SECONDS_ENTRY);
         entries.put_f64_le(totals.engine_seconds);
         entries.put_f64_le(totals.ended_seconds);

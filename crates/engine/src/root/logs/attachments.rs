@@ -1,10 +1,13 @@
 //! The files that commands send to the state folder: their test reports and artifacts, and what the latest failures have left.
+//!
+//! Each gets its name only once all of it has come.
 
+use crate::root::reporting::Manifest;
 use bytes::Bytes;
 use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
 use offshoot_graph::{AttachedFile, Attachment};
 use offshoot_run::failure_key::{FailureKey, OwnKey};
-use offshoot_run::folder::{ARTIFACTS, FAILED, REPORTS};
+use offshoot_run::folder::{self, ARTIFACTS, FAILED, REPORTS};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
@@ -20,6 +23,8 @@ const FREE_BYTES_FOR_FAILURES: u64 = 1 << 30;
 const FREE_BYTES_FOR_LARGE_FAILURES: u64 = 5 << 30;
 const SMALL_BYTES: u64 = 1 << 20;
 const NAME_BYTES_MAX: usize = 200;
+
+const PART_LOST: &str = "a part of it was lost";
 
 const ARRIVING: &str = "arriving";
 const NAME: &str = "name";
@@ -39,8 +44,10 @@ pub struct Attachments {
     /// It is made for the first failure.
     key: Option<OwnKey>,
     secrets: Arc<SecretForms>,
-    /// The latest of each running attempt.
-    reports: BTreeMap<Attempt, Report>,
+    /// If reports and artifacts are to be sent to the store.
+    manifest: Option<Manifest>,
+    /// The latest of each running attempt, until it is whole or has failed.
+    reports: BTreeMap<Attempt, Option<Report>>,
     failures: BTreeMap<Attempt, Failure>,
     /// How many reports with a secret in their names each running attempt has begun.
     masked_names: BTreeMap<Attempt, usize>,
@@ -58,6 +65,9 @@ struct Arriving {
 struct Report {
     file: Arriving,
     mask: Mask,
+    temporary: tempfile::TempPath,
+    /// Below the state folder, once it is whole.
+    name: PathBuf,
 }
 
 /// One that is on its way.
@@ -133,7 +143,10 @@ fn as_path(text: &str) -> PathBuf {
 
 impl Attachments {
     pub fn new(state: &Path) -> Self {
+        // A root that was killed may have left some.
+        _ = fs::remove_dir_all(state.join(folder::ARRIVING));
         Self {
+            manifest: None,
             state: state.into(),
             key_url: None,
             key: None,
@@ -147,6 +160,10 @@ impl Attachments {
     /// A command's engine knows only the secrets in its `env`, but others can reach it as data.
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
         Self { secrets: SecretForms::new(secrets).into(), ..self }
+    }
+
+    pub fn reported(self) -> Self {
+        Self { manifest: Some(Manifest::of(&self.state)), ..self }
     }
 
     /// The `place` is the run's state as the user named it.
@@ -165,13 +182,12 @@ impl Attachments {
             }
         };
         let path = &self.name_report((command.into(), attempt), path, piece.offset == 0);
-        let file = self.state.join(folder).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
-        match self.save_report((command.into(), attempt), &file, piece) {
-            Err(error) if fs::remove_file(&file).is_ok() || piece.offset == 0 => {
-                format!("[{option}: `{path}` could not be saved: {error}]\n")
-            }
-            _ => String::new(),
-        }
+        let name = Path::new(folder).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
+        let trouble = match self.save_report((command.into(), attempt), name, piece) {
+            Ok(warning) => warning.map(|warning| format!(": {warning}")),
+            Err(error) => Some(format!(" could not be saved: {error}")),
+        };
+        trouble.map_or_else(String::new, |it| format!("[{option}: `{}`{it}]\n", path.replace('\0', "%")))
     }
 
     /// Names that differ only in their secrets are told apart by a number.
@@ -192,19 +208,47 @@ impl Attachments {
         self.masked_names.remove(&attempt);
     }
 
+    /// Drops those that are still on their way.
+    pub fn finish(&mut self) {
+        self.reports.clear();
+        _ = fs::remove_dir(self.state.join(folder::ARRIVING));
+    }
+
     fn needs_free(&self, bytes: u64) -> io::Result<()> {
         (offshoot_os::free_disk_bytes(&self.state)? >= bytes).then_some(()).ok_or(io::ErrorKind::StorageFull.into())
     }
 
-    fn save_report(&mut self, attempt: Attempt, path: &Path, piece: &Attachment) -> io::Result<()> {
-        let begun = self.reports.remove(&attempt).filter(|it| piece.offset > 0 && it.file.path == path);
+    /// May give a warning. The rest of a file that has failed is passed over.
+    fn save_report(&mut self, attempt: Attempt, name: PathBuf, piece: &Attachment) -> io::Result<Option<&'static str>> {
+        // It stays `None` if this piece fails.
+        let earlier = self.reports.insert(attempt.clone(), None);
+        let mut report = match earlier {
+            _ if piece.offset == 0 => self.begin_report(name)?,
+            Some(None) => return Ok(None),
+            begun => begun.flatten().filter(|it| it.name == name).ok_or(io::Error::other(PART_LOST))?,
+        };
         self.needs_free(FREE_BYTES_FOR_REPORTS)?;
-        let begin =
-            || Arriving::create(path, false, None).map(|file| Report { file, mask: Mask::new(self.secrets.clone()) });
-        let mut report = begun.map_or_else(begin, Ok)?;
         report.file.add(piece, |data| report.mask.pass(data))?;
-        self.reports.insert(attempt, report);
-        Ok(())
+        if !piece.is_last {
+            self.reports.insert(attempt, Some(report));
+            return Ok(None);
+        }
+        report.file.append(&report.mask.finish())?;
+        let path = self.state.join(&report.name);
+        path.parent().map_or(Ok(()), offshoot_os::create_private_dir)?;
+        // The manifest has a hash, by which one that a power loss has cut short is never sent.
+        if self.manifest.is_none() {
+            fs::OpenOptions::new().append(true).open(&report.temporary)?.sync_data()?;
+        }
+        report.temporary.persist(path)?;
+        self.manifest.as_mut().map_or(Ok(()), |manifest| manifest.add(&report.name))?;
+        Ok(report.mask.warning())
+    }
+
+    fn begin_report(&self, name: PathBuf) -> io::Result<Report> {
+        let path = self.state.join(folder::ARRIVING).join(format!("{:x}", offshoot_os::random_id()));
+        let (file, mask) = (Arriving::create(&path, false, None)?, Mask::for_file(self.secrets.clone()));
+        Ok(Report { file, mask, temporary: tempfile::TempPath::try_from_path(path)?, name })
     }
 
     fn save_failure(&mut self, attempt: Attempt, piece: &Attachment) -> io::Result<()> {
@@ -302,7 +346,7 @@ impl Arriving {
         mask: impl FnOnce(Bytes) -> Bytes,
     ) -> io::Result<()> {
         if *offset != self.received {
-            return Err(io::Error::other("a part of it was lost"));
+            return Err(io::Error::other(PART_LOST));
         }
         self.received += data.len() as u64;
         self.append(&mask(data.clone()))
@@ -320,20 +364,13 @@ impl Arriving {
     }
 }
 
-impl Drop for Report {
-    /// Adds the end that was held back. If the file was cut short, its engine has masked it whole.
-    fn drop(&mut self) {
-        let rest = self.mask.finish();
-        _ = self.file.append(&rest);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn piece(file: AttachedFile) -> Attachment {
-        Attachment { file, offset: 0, data: r#"{"program": "", "env": [], "secrets": [], "gaps": []}"#.into() }
+        let data = r#"{"program": "", "env": [], "secrets": [], "gaps": []}"#.into();
+        Attachment { file, offset: 0, data, is_last: false }
     }
 
     #[test]
@@ -369,13 +406,44 @@ mod tests {
         assert_eq!(arriving(), 0);
     }
 
+    /// Roots die, attempts are lost, and a thaw takes a file up in its middle.
+    #[test]
+    fn whatever_is_lost_a_file_with_a_name_is_whole() {
+        for seed in 0..100 {
+            let (state, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+            let (mut attachments, mut attempt) = (Attachments::new(state.path()).reported(), 1);
+            for name in ["a", "b", "c"] {
+                let (first, mut said) = (attempt, String::new());
+                for (offset, data) in [(0, "one"), (3, "two"), (6, "")] {
+                    let file = AttachedFile::Artifact(name.into());
+                    let piece = Attachment { file, offset, data: data.into(), is_last: offset == 6 };
+                    said += &attachments.save("sh", attempt, &piece);
+                    match random.u8(..8) {
+                        _ if piece.is_last => continue,
+                        0 => attachments.end("sh", attempt),
+                        1 => std::mem::forget(std::mem::replace(&mut attachments, Attachments::new(state.path()))),
+                        _ => continue,
+                    }
+                    attempt += 1;
+                }
+                let read = |it| fs::read_to_string(state.path().join(format!("{ARTIFACTS}/sh/{it}/{name}"))).ok();
+                let kept = Vec::from_iter((first..=attempt).filter_map(read));
+                assert_eq!(kept, if first == attempt { &["onetwo"][..] } else { &[] }, "{seed}");
+                assert_eq!(said.lines().count() as u32, attempt - first, "{seed}");
+            }
+            attachments.finish();
+            assert!(!state.path().join(folder::ARRIVING).exists(), "{seed}");
+        }
+    }
+
     #[test]
     fn a_report_is_masked_however_it_is_cut() {
         let (state, text) = (tempfile::tempdir().unwrap(), Bytes::from("a hunter2 hu"));
         for cut in 1..text.len() {
             let mut attachments = Attachments::new(state.path()).hiding(&["hunter2".into()]);
             for (offset, data) in [(0, text.slice(..cut)), (cut as u64, text.slice(cut..))] {
-                attachments.save("sh", 1, &Attachment { file: AttachedFile::Report("r".into()), offset, data });
+                let file = AttachedFile::Report("r".into());
+                attachments.save("sh", 1, &Attachment { file, offset, data, is_last: offset > 0 });
             }
             attachments.end("sh", 1);
             assert_eq!(fs::read_to_string(state.path().join(REPORTS).join("sh/1/r")).unwrap(), "a *** hu");

@@ -35,6 +35,13 @@ impl Entry<'_> {
         Self { name: "", attempt: unix_seconds, text: &[] }
     }
 
+    /// A record that says nothing, for an author who needs a segment of its own.
+    pub(in crate::root) fn encoded_clock() -> Vec<u8> {
+        let mut record = Vec::new();
+        Self::clock(0).encode(&mut record);
+        record
+    }
+
     pub(super) fn is_clock(&self) -> bool {
         self.name.is_empty() && self.text.is_empty()
     }

@@ -7,6 +7,7 @@ mod limit;
 mod masks;
 mod numbering;
 mod reader;
+mod repeats;
 mod writer;
 
 pub use attachments::Remains;
@@ -51,6 +52,38 @@ mod tests {
         };
         reader.read_new(visit).unwrap();
         seen
+    }
+
+    /// The engine's side is played as its tape does it.
+    #[test]
+    fn a_thawed_log_has_each_piece_once_whatever_its_roots_had_saved_or_confirmed() {
+        use offshoot_core::{LogTail, LoggedPiece};
+        const PIECES: [&str; 6] = ["a\n", "a\n", "b\n", "b\n", "b\nb\n", "c\n"];
+        for seed in 0..200 {
+            let (state, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+            let mut tail = LogTail::default();
+            // Each root takes one piece, and dies before or after it confirms that.
+            while let Some(&text) = PIECES.get(tail.pieces.len()) {
+                let (sender, queue) = crate::intermittent::channel();
+                let writer = LogWriter::open(state.path(), u64::MAX, false).unwrap();
+                let is_thawed = writer.numbering.lock().start("sh", 1) > 1;
+                let thawed =
+                    LogInput::Thawed { id: 0, names: vec!["sh".into()], attempt: 1, tail: tail.clone().into() };
+                let printed = |name: &str| Printed { id: 1, name: name.into(), attempt: 1, text: text.into() };
+                let inputs = [LogInput::Printed(printed("other")), LogInput::Printed(printed("sh"))];
+                is_thawed.then_some(thawed).into_iter().chain(inputs).for_each(|it| sender.send(it).unwrap());
+                drop(sender);
+                let place = std::cell::Cell::new(None);
+                writer.run(queue, Vec::new(), |_, last| place.set(last), |_| ()).now_or_never().unwrap().unwrap();
+                if random.bool() {
+                    tail.pieces.push_back(LoggedPiece { step: 0, text: text.into(), place: place.get() });
+                }
+            }
+            let mut logged = Vec::new();
+            let visit = |entry: LogEntry| std::io::Write::write_all(&mut logged, entry.text);
+            LogReader::open(state.path(), "sh").unwrap().read_new(visit).unwrap();
+            assert_eq!(String::from_utf8(logged).unwrap(), PIECES.concat(), "{seed}");
+        }
     }
 
     #[test]

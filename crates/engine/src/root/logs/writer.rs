@@ -6,6 +6,7 @@ use super::file::{Entry, MAGIC, Records};
 use super::limit::{Limit, Part, is_log_of};
 use super::masks::Masks;
 use super::numbering::Numbering;
+use super::repeats::Repeats;
 use crate::intermittent::Receiver;
 use crate::root::reporting::Outbox;
 use crate::root::rolling::{Rolling, kept_from};
@@ -53,6 +54,7 @@ pub struct LogWriter {
     last_record: Option<LogPlace>,
     pub(crate) numbering: Arc<Mutex<Numbering>>,
     masks: Masks,
+    repeats: Repeats,
     attachments: Attachments,
     limit: Limit,
     /// In place of that limit: for the log, and for the echo if a service keeps it in a file.
@@ -98,6 +100,7 @@ impl LogWriter {
             last_record,
             numbering: Arc::new(numbering.into()),
             masks,
+            repeats: Repeats::default(),
             attachments: Attachments::new(state),
             limit: Limit::new(bytes_max, end),
             rolling: None,
@@ -110,11 +113,19 @@ impl LogWriter {
 
     /// Carries on after all that earlier roots will ever have sent to the store.
     pub(in crate::root) fn follow_earlier_roots(&mut self, outbox: Outbox) -> io::Result<()> {
-        let mut clock = Vec::new();
-        Entry::clock(0).encode(&mut clock);
+        let clock = Entry::encoded_clock();
         self.file.write_all(&clock)?;
-        self.length += clock.len() as u64;
-        outbox.take_log_over(|records| self.numbering.lock().recall_records(records))
+        // A thawed command's log goes on from those records, and knows them by their offsets.
+        let records = [outbox.take_log_over()?, clock].concat();
+        self.numbering.lock().recall_records(&records);
+        File::options().write(true).open(self.state.join(LOG))?.set_len(self.length)?;
+        self.length += records.len() as u64;
+        self.file.write_all(&records)
+    }
+
+    /// Has reports and artifacts sent to the store, as the log is.
+    pub(in crate::root) fn reported(self) -> Self {
+        Self { attachments: self.attachments.reported(), ..self }
     }
 
     pub fn hiding(self, secrets: &[Bytes]) -> Self {
@@ -163,6 +174,7 @@ impl LogWriter {
                     LogInput::Printed(printed) => {
                         ids.push(printed.id);
                         let part = self.part(printed);
+                        let part = self.repeats.cut_from(part);
                         self.admit([part], &mut parts, &mut kept);
                     }
                     LogInput::Attached { id, name, attempt, piece } => {
@@ -180,6 +192,7 @@ impl LogWriter {
                     LogInput::Ended { command, attempt, has_failed } => {
                         let attempt = self.numbering.lock().number(&command, attempt);
                         self.attachments.end(&command, attempt);
+                        self.repeats.end(&command, attempt);
                         let held = self.masks.release(|name, other| other == attempt && is_log_of(name, &command));
                         self.admit(held, &mut parts, &mut kept);
                         self.limit.end(&command, attempt, has_failed, &mut kept);
@@ -197,6 +210,7 @@ impl LogWriter {
                 echo.release();
             }
         }
+        self.attachments.finish();
         let last = self.limit.finish();
         if self.limits_echo {
             echo.show(&entries(&last));
@@ -216,6 +230,12 @@ impl LogWriter {
         let last_had = tail.pieces.iter().rposition(|piece| has(piece.place));
         let has_gap = last_had.is_none() && !has(tail.dropped);
         let mut parts = Vec::new();
+        if let Some((records, first)) = records.as_mut().zip(names.first()).filter(|_| !has_gap) {
+            let confirmed = last_had.map_or(tail.dropped, |index| tail.pieces[index].place);
+            let attempt = self.numbering.lock().number(first, attempt);
+            // What can't be read is given again.
+            _ = self.repeats.expect(records, kept_from(&self.state.join(LOG)), names, attempt, confirmed);
+        }
         if let Some(name) = names.get(tail.dropped_step).filter(|_| has_gap) {
             let attempt = self.numbering.lock().number(name, attempt);
             parts.push(Part { name: name.clone(), attempt, text: GAP_NOTE.into() });
@@ -227,7 +247,7 @@ impl LogWriter {
             bytes += piece.text.len();
             // The mask reads them all, as a secret may begin in a piece that the log has.
             let part = self.part(Printed { id, name, attempt, text: piece.text });
-            parts.extend(is_wanted.then_some(part));
+            parts.extend(is_wanted.then(|| self.repeats.cut_from(part)));
         }
         parts
     }

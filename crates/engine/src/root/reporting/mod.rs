@@ -1,9 +1,11 @@
 //! Lets every replica of a service answer for a run whose state is in object storage.
 //!
-//! Its root sends its events, log and `stderr` there through an [`Outbox`], before each commit and soon after they are
+//! Its root sends its events, log, `stderr`, reports and artifacts there through an [`Outbox`], before each commit and soon after they are
 //! written. It also leaves a [`Notice`] of where it can be reached, and later of how it ended. No replica and no
 //! database is in the way, so their outages don't hold a root up.
 
+mod attached;
+pub mod closing;
 mod notice;
 mod outbox;
 mod summary;
@@ -11,6 +13,7 @@ mod summary;
 pub use super::events::rotation::Rotation;
 pub use super::events::{KindTime, Totals, critical_path};
 pub use super::rolling::kept_from;
+pub use attached::{Attached, Manifest};
 pub use notice::Notice;
 pub use outbox::{Outbox, Report};
 

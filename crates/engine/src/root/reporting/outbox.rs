@@ -4,10 +4,11 @@
 //! replaced, and adds no more. How far it has got is kept in the folder, so that the service can send what a dead root
 //! has left. That needn't be synced, since a sender knows its own segments.
 
+use super::attached;
 use super::summary::{self, Covered};
 use crate::root::logs::{LOG_MAGIC, leave_out_start, whole_records_bytes};
 use crate::root::rolling;
-use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG};
+use offshoot_run::folder::{ATTEMPTS, EVENTS, LOG, MANIFEST};
 use offshoot_s3::{Task, wait};
 use offshoot_storage::series::{Assurance, Author, Segment, Series, SeriesIndex, report_url};
 use serde::{Deserialize, Serialize};
@@ -27,13 +28,15 @@ pub enum Report {
     Stderr,
     /// The store prints it straight to its series.
     Stdout,
+    /// Of the reports and artifacts.
+    Manifest,
 }
 
 const SENT: [Report; 3] = [Report::Events, Report::Log, Report::Stderr];
 
 impl Report {
     pub fn url(self, state: &str) -> String {
-        report_url(state, ["events", "log", "stderr", "stdout"][self as usize])
+        report_url(state, ["events", "log", "stderr", "stdout", "manifest"][self as usize])
     }
 
     /// Its file in a service's folder for a run.
@@ -43,6 +46,7 @@ impl Report {
             Self::Log => folder.join("state").join(LOG),
             Self::Stderr => folder.join("stderr"),
             Self::Stdout => folder.join("stdout"),
+            Self::Manifest => folder.join("state").join(MANIFEST),
         }
     }
 
@@ -55,7 +59,7 @@ impl Report {
         match self {
             Self::Log => whole_records_bytes(bytes),
             // A power loss can leave zeros anywhere.
-            Self::Events => {
+            Self::Events | Self::Manifest => {
                 let intact = &bytes[..memchr::memchr(0, bytes).unwrap_or(bytes.len())];
                 memchr::memrchr(b'\n', intact).map_or(0, |last| last + 1)
             }
@@ -97,7 +101,7 @@ async fn copy(
     Ok((end, last))
 }
 
-fn wait_for_all<T>(work: impl IntoIterator<Item: Future<Output = io::Result<T>>>) -> io::Result<Vec<T>> {
+pub(super) fn wait_for_all<T>(work: impl IntoIterator<Item: Future<Output = io::Result<T>>>) -> io::Result<Vec<T>> {
     wait(async { offshoot_s3::Result::<_>::Ok(futures::future::try_join_all(work).await) }).map_err(io::Error::other)?
 }
 
@@ -113,9 +117,12 @@ struct Progress {
     author: Author,
     /// In the order of [`SENT`].
     cursors: [Cursor; 3],
+    /// It is apart, since the roots of release 0.5.0 share this file.
+    #[serde(default)]
+    manifest: Cursor,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Cursor {
     /// How much of the file has been sent.
     file: u64,
@@ -130,13 +137,8 @@ struct Cursor {
 
 impl Progress {
     fn new() -> Self {
-        let cursors = SENT.map(|report| Cursor {
-            file: report.preamble().len() as u64,
-            series: 0,
-            kept_from: 0,
-            assurance: Assurance::default(),
-        });
-        Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors }
+        let cursors = SENT.map(|report| Cursor { file: report.preamble().len() as u64, ..Cursor::default() });
+        Self { author: Author { incarnation: 0, id: offshoot_os::random_id() }, cursors, manifest: Cursor::default() }
     }
 }
 
@@ -172,6 +174,12 @@ impl Outbox {
         self.progress.iter_mut().for_each(|progress| progress.author.incarnation = u32::MAX);
     }
 
+    /// That of the last root that has begun in this folder, or 0.
+    pub fn last_incarnation(folder: &Path) -> u32 {
+        let progress = fs::read(folder.join(PROGRESS_FILE)).ok().and_then(|it| serde_json::from_slice(&it).ok());
+        progress.map_or(0, |progress: Progress| progress.author.incarnation)
+    }
+
     pub(super) fn incarnation(&self) -> u32 {
         self.progress.as_ref().map_or(0, |progress| progress.author.incarnation)
     }
@@ -189,12 +197,14 @@ impl Outbox {
 
     /// Says whether it sent anything. The service that `has_run` adds to the series whoever else has.
     pub fn send(&mut self, has_run: bool) -> io::Result<bool> {
-        let Self { folder, state, progress: Some(Progress { author, cursors }) } = self else { return Ok(false) };
-        let before = *cursors;
-        let sends = (SENT.into_iter().zip(cursors.iter_mut()))
+        let Self { folder, state, progress: Some(Progress { author, cursors, manifest }) } = self else {
+            return Ok(false);
+        };
+        let before = (*cursors, *manifest);
+        let sends = (SENT.into_iter().zip(cursors.iter_mut()).chain([(Report::Manifest, &mut *manifest)]))
             .map(|(report, cursor)| cursor.send(report, (&**folder, &**state), *author, has_run, |_| {}));
         let sent = wait_for_all(sends);
-        let has_sent = before != *cursors;
+        let has_sent = before != (*cursors, *manifest);
         if has_sent {
             // On a full disk it only lags.
             _ = self.save();
@@ -202,12 +212,15 @@ impl Outbox {
         sent.map(|_| has_sent)
     }
 
-    /// Sends the log, which must have a new record, so that no earlier root adds to it any more. `recall` is given what
-    /// they have added since [`Outbox::renew`], which came before this root's fence.
-    pub(in crate::root) fn take_log_over(mut self, recall: impl FnMut(&[u8])) -> io::Result<()> {
-        let Some(Progress { author, cursors: [_, log, _] }) = &mut self.progress else { return Ok(()) };
-        wait_for_all([log.send(Report::Log, (&self.folder, &self.state), *author, false, recall)])?;
-        self.save()
+    /// Sends the log, which must have a new record, so that no earlier root adds to it any more. Gives what they have
+    /// added since [`Outbox::renew`], which came before this root's fence. The caller must put that in the file too.
+    pub(in crate::root) fn take_log_over(mut self) -> io::Result<Vec<u8>> {
+        let Some(Progress { author, cursors: [_, log, _], .. }) = &mut self.progress else { return Ok(Vec::new()) };
+        let mut added = Vec::new();
+        let note = |records: &[u8]| added.extend_from_slice(records);
+        wait_for_all([log.send(Report::Log, (&self.folder, &self.state), *author, false, note)])?;
+        log.file += added.len() as u64;
+        self.save().map(|()| added)
     }
 
     /// Empties the files for the next root. Its state folder gets the summary, and the log and events that follow it, from
@@ -216,9 +229,11 @@ impl Outbox {
         self.send(false)?;
         self.progress = None;
         self.save()?;
-        let listings =
-            wait_for_all(SENT.map(async |it| list(Series::at(&it.url(&self.state))).await.map_err(io::Error::other)))?;
-        let Ok([events, log, (_, stderr)]) = <[_; 3]>::try_from(listings) else { unreachable!("each was listed") };
+        let listing = async |it: Report| list(Series::at(&it.url(&self.state))).await.map_err(io::Error::other);
+        let listings = wait_for_all(SENT.into_iter().chain([Report::Manifest]).map(listing))?;
+        let Ok([events, log, (_, stderr), (_, manifest)]) = <[_; 4]>::try_from(listings) else {
+            unreachable!("each was listed")
+        };
         let (log_path, new_file) = (Report::Log.path(&self.folder), || tempfile::NamedTempFile::new_in(&self.folder));
         let mut covered = Covered::default();
         if events.1.end.max(log.1.end) >= summary::STEP_BYTES {
@@ -243,6 +258,9 @@ impl Outbox {
         }
         let [events, log, errors] = &mut progress.cursors;
         (events.series, log.series, log.file, errors.series) = (events_end, log_end, log.file + log_end, stderr.end);
+        // The file stays, since it also says which of the folder's reports and artifacts only the store may list.
+        progress.manifest.file = Report::Manifest.path(&self.folder).metadata().map_or(0, |file| file.len());
+        progress.manifest.series = manifest.end;
         offshoot_os::replace_private_file(&self.folder.join(PROGRESS_FILE), &serde_json::to_vec(&progress)?)
     }
 }
@@ -273,8 +291,12 @@ impl Cursor {
             let Some(data) = read(SEGMENT_BYTES).transpose().or_else(|| read(RECORD_BYTES_MAX).transpose()) else {
                 break;
             };
+            let mut data = data?;
+            if report == Report::Manifest {
+                attached::send_bodies(&mut data, &folder.join("state"), state).await?;
+            }
             let series = Series::at(&report.url(state)).map_err(io::Error::other)?;
-            let segment = Segment { author, data: data?.into() };
+            let segment = Segment { author, data: data.into() };
             let there = series.put(self.series, segment, &mut self.assurance).await.map_err(io::Error::other)?;
             if there.author.id == author.id {
                 self.file += there.data.len() as u64;
@@ -285,7 +307,7 @@ impl Cursor {
             }
             let steps = self.series / summary::STEP_BYTES;
             self.series += there.data.len() as u64;
-            if report != Report::Stderr && self.series / summary::STEP_BYTES > steps {
+            if matches!(report, Report::Events | Report::Log) && self.series / summary::STEP_BYTES > steps {
                 summary::extend_in_background(state.into());
             }
         }

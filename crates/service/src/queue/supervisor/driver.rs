@@ -104,6 +104,7 @@ impl Driver for Supervisor {
     }
 
     async fn conclude(&self, Outcome { status, message, .. }: Outcome, ending: Option<f64>) {
+        self.close_reports(Outcome::new(status, message.clone()), ending).await;
         self.save_for_reuse(status == Status::Succeeded).await;
         let queue = self.queue.clone();
         let save = move |db: &dyn Db, row: &Row| {

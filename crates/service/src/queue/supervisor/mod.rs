@@ -1,5 +1,6 @@
 //! Gives [the rules for one term of a run](offshoot_custody) this service's database, store, folders and roots.
 
+mod closing;
 mod driver;
 mod group;
 mod notes;

@@ -110,10 +110,11 @@ fn flaky_tests(runs: &[PastRun], results: &[BTreeSet<TestResult>]) -> Vec<FlakyT
     }
     let mut flaky = Vec::new();
     for ((code, command), attempts) in alike {
-        for name in BTreeSet::from_iter(attempts.iter().flat_map(|(_, result)| &result.failures)) {
-            let failures = Vec::from_iter(attempts.iter().filter(|(_, result)| result.failures.contains(name)));
+        for name in BTreeSet::from_iter(attempts.iter().flat_map(|(_, result)| result.failed_tries())) {
+            let failures =
+                Vec::from_iter(attempts.iter().filter(|(_, result)| result.failed_tries().any(|it| it == name)));
             let passes =
-                attempts.iter().filter(|(_, it)| failures.iter().any(|(_, failure)| it.has_passed(name, failure)));
+                attempts.iter().filter(|(_, it)| failures.iter().any(|(_, failure)| it.shows_pass(name, failure)));
             let passed_in = BTreeSet::from_iter(passes.map(|(id, _)| id.to_string()));
             if !passed_in.is_empty() {
                 let (name, command, commit) = (name.clone(), command.clone(), code.ok().cloned());

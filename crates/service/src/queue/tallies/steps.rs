@@ -34,10 +34,13 @@ pub struct StepTotals {
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TestResult {
     pub command: String,
-    passed: u64,
     failed: u64,
-    skipped: u64,
     pub failures: BTreeSet<String>,
+    /// These have both failed and passed.
+    #[serde(default)]
+    pub retried: BTreeSet<String>,
+    /// As in [`Tests`].
+    roster: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -62,25 +65,31 @@ impl Steps {
             totals.longest_seconds = totals.longest_seconds.max(seconds);
         }
         // A cached command has run no test.
-        if let Some(Tests { passed, failed, skipped, failures }) = tests.filter(|_| outcome != CommandEnding::Cached) {
-            let failures = BTreeSet::from_iter(failures.into_iter().map(|test| test.name));
-            let named = self.results.iter().map(|result| result.failures.len()).sum::<usize>();
-            if self.results.len() < RESULTS_MAX && named + failures.len() <= FAILURES_MAX {
-                self.results.insert(TestResult { command: name, passed, failed, skipped, failures });
+        if let Some(Tests { failed, failures, retried, roster, .. }) =
+            tests.filter(|_| outcome != CommandEnding::Cached)
+        {
+            let [failures, retried] = [failures, retried].map(|all| all.into_iter().map(|test| test.name).collect());
+            let result = TestResult { command: name, failed, failures, retried, roster };
+            let named = self.results.iter().chain([&result]).flat_map(TestResult::failed_tries).count();
+            if self.results.len() < RESULTS_MAX && named <= FAILURES_MAX {
+                self.results.insert(result);
             }
         }
     }
 }
 
 impl TestResult {
-    /// Events name only failures. So this one must name all of its own, and have run as many tests as the one in which the
-    /// test failed, with no more skipped.
-    pub fn has_passed(&self, test: &str, failure: &Self) -> bool {
-        self.passed > 0
-            && self.failures.len() as u64 == self.failed
-            && !self.failures.contains(test)
-            && self.passed.saturating_add(self.failed) >= failure.passed.saturating_add(failure.failed)
-            && self.skipped <= failure.skipped
+    /// The names of the tests that it has seen fail.
+    pub fn failed_tries(&self) -> impl Iterator<Item = &String> {
+        self.failures.union(&self.retried)
+    }
+
+    /// Events name no test that only passed. It must have run the very tests of the attempt with the `failure`, and name all
+    /// of its own failures.
+    pub fn shows_pass(&self, test: &String, failure: &Self) -> bool {
+        let has_run_it = self.roster.is_some() && self.roster == failure.roster;
+        self.retried.contains(test)
+            || has_run_it && self.failures.len() as u64 == self.failed && !self.failures.contains(test)
     }
 }
 
@@ -89,14 +98,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_test_has_not_passed_if_it_may_have_been_skipped_left_out_or_unnamed() {
-        let result = |passed, failed, skipped, failures: &[&str]| {
+    fn a_test_has_not_passed_if_it_may_have_been_left_out_or_unnamed() {
+        let result = |roster, failed, failures: &[&str]| {
             let failures = failures.iter().map(|name| name.to_string()).collect();
-            TestResult { command: "sh".into(), passed, failed, skipped, failures }
+            TestResult { command: "sh".into(), failed, failures, retried: BTreeSet::new(), roster }
         };
-        let has_passed = |other: TestResult| other.has_passed("a", &result(9, 1, 0, &["a"]));
-        assert!(has_passed(result(10, 0, 0, &[])) && has_passed(result(9, 1, 0, &["b"])));
-        let unsure = [result(9, 1, 0, &["a"]), result(10, 0, 1, &[]), result(3, 1, 0, &["b"]), result(8, 2, 0, &["b"])];
-        assert_eq!(unsure.map(has_passed), [false; 4]);
+        let shows_pass = |other: TestResult| other.shows_pass(&"a".into(), &result(Some(1), 1, &["a"]));
+        assert!(shows_pass(result(Some(1), 0, &[])) && shows_pass(result(Some(1), 1, &["b"])));
+        let unsure = [result(Some(1), 1, &["a"]), result(Some(2), 0, &[]), result(Some(1), 2, &["b"])];
+        assert_eq!(unsure.map(shows_pass), [false; 3]);
+        assert!(!result(None, 0, &[]).shows_pass(&"a".into(), &result(None, 1, &["a"])));
+    }
+
+    #[test]
+    fn a_result_that_an_earlier_release_tallied_is_read() {
+        let stored = r#"{"command": "sh", "passed": 1, "failed": 1, "skipped": 0, "failures": ["a"]}"#;
+        assert_eq!(serde_json::from_str::<TestResult>(stored).unwrap().failed_tries().count(), 1);
     }
 }

@@ -1,0 +1,1 @@
+../../helpers/replica-3.sh

@@ -1,1 +1,0 @@
-../../../helpers/replica-3.sh
