@@ -1,6 +1,6 @@
 //! What a paused root has yet to send, once its run has ended without it.
 
-use crate::object_storage::seaweed;
+use crate::object_storage::{seaweed, settings};
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::reporting::closing::{LastRoot, close_series};
 use offshoot_engine::reporting::{Attached, Manifest, Outbox, Report};
@@ -45,6 +45,20 @@ impl<'a> Root<'a> {
     }
 }
 
+/// The test itself uses the bucket, so it runs again in a process that has its settings.
+fn with_bucket_here(test: impl FnOnce()) {
+    const INSIDE: &str = "OFFSHOOT_TEST_INSIDE";
+    if std::env::var_os(INSIDE).is_some() {
+        return test();
+    }
+    seaweed::with_bucket(|| {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again.args([std::thread::current().name().unwrap(), "--exact", "--ignored"]).env(INSIDE, "1").envs(settings());
+        let report = String::from_utf8(again.output().unwrap().stdout).unwrap();
+        assert!(report.contains("1 passed"), "{report}");
+    });
+}
+
 fn stored(state: &str) -> [Vec<u8>; 4] {
     REPORTS.map(|report| {
         let mut bytes = Vec::new();
@@ -56,7 +70,7 @@ fn stored(state: &str) -> [Vec<u8>; 4] {
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
 fn no_root_adds_to_an_ended_run_and_the_next_one_does() {
     const WRITTEN: [Report; 3] = [Report::Events, Report::Stderr, Report::Manifest];
-    seaweed::with_bucket(|| {
+    with_bucket_here(|| {
         for seed in 0..20 {
             let (state, mut random) = (format!("s3://test/closed-{seed}"), fastrand::Rng::with_seed(seed));
             let mut roots = Vec::new();

@@ -35,7 +35,8 @@ fn check(service: &Service) {
     }
     let events = report("events");
     events.lines().for_each(|line| _ = serde_json::from_str::<serde_json::Value>(line).unwrap());
-    assert!(events.contains("[36]") && events.contains("[39]") && !events.contains("[0]"));
+    let items = Vec::from_iter((0..40).filter(|item| events.contains(&format!("[{item}]"))));
+    assert!(items.contains(&36) && items.contains(&39) && !items.contains(&0), "{items:?}");
 }
 
 #[test]

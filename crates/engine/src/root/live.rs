@@ -285,7 +285,7 @@ impl Live {
             [events].into_iter().chain(events_copy).collect(),
             log_writer,
             launch.echo,
-            reports_to.is_some(),
+            launch.is_served,
         )
         .map_err(cannot("write in the state folder"))?;
         if root.store.can_be_taken_over() {
@@ -517,16 +517,16 @@ impl Writers {
         files: Vec<EventFile>,
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
-        is_reporting: bool,
+        is_served: bool,
     ) -> io::Result<(Self, Sender<JournalOrder>, Sender<LogInput>)> {
         let ((orders, order_queue), (printed, printed_queue)) = (intermittent::channel(), intermittent::channel());
         let (store, events) = (root.store(), root.events.clone());
 
         let (ownership, interruption) = (ownership.clone(), interruption.clone());
         let (unsent, unread) = (events.clone(), events.clone());
-        // What a commit covers never runs again, so no later root would write its log.
+        // What a commit covers never runs again, so no later root would write its log or its events.
         let report = move || {
-            is_reporting.then(|| unsent.flush());
+            is_served.then(|| unsent.flush());
             reporting::send().map_err(|error| write_fault("reports", &error))
         };
         let journal = spawn("journal", driver, |driver| async move {
