@@ -1,7 +1,7 @@
 # thaw-repeats-summarised-piece
 
 Status: open
-Class: C
+Class: A
 Group: 12
 Summary: With a state in a bucket and a log of over 1 MiB, one piece of a thawed command's log can still be there twice.
 
