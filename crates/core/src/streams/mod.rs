@@ -13,9 +13,11 @@ mod buffer;
 mod catalogue;
 mod crowds;
 mod downloads;
+mod errands;
 mod firmness;
 mod fleeting;
 mod large;
+mod loading;
 mod parcels;
 mod reading;
 mod receiving;
@@ -36,6 +38,7 @@ mod windows;
 mod withholding;
 
 pub(crate) use buffer::Part;
+pub(crate) use errands::Errand;
 pub(crate) use reading::Next;
 pub(crate) use references::Reading;
 pub(crate) use shelf::{Reference, Stake};
@@ -46,7 +49,7 @@ pub(crate) use traces::{Trace, Whereabouts};
 use crate::checkpoints::{Digests, End, Ending, Marks, Pos, SPAN_BYTES_MIN, Span, Stamp};
 use crate::outbox::Outbox;
 use crate::plan::Wire;
-use crate::{Action, Limits, Peer, Settings, Time};
+use crate::{Action, Archive, Limits, Peer, Settings, Time};
 use offshoot_fleet::Counted;
 use offshoot_graph::{Piece, Shape};
 use receiving::Inbound;
@@ -135,12 +138,15 @@ pub(crate) struct Streams {
     blocked: Vec<StreamId>,
     /// See [`downloads`].
     excused: Vec<StreamId>,
+    /// Those whose references are to chunks that another stream here holds too.
+    excerpts: std::collections::BTreeSet<StreamId>,
     stall_review: Option<Time>,
     crowds: crowds::Crowds,
     large: large::LargeValues,
     backlog: Backlog,
     usage: Usage,
     spool: Spool,
+    archive: Archive,
     shelf: Shelf,
     missed: Vec<crate::wire::ChunkName>,
     opened_parcel: Option<parcels::Opened>,
@@ -155,7 +161,7 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    pub fn new(outbox: Outbox, settings: &Settings, now: Time) -> Self {
+    pub fn new(outbox: Outbox, settings: &Settings, archive: Archive, now: Time) -> Self {
         let mut shelf = Shelf::new(outbox.me, settings.limits.clone(), settings.lease * 3 / 2, now);
         shelf.set_engine_life(settings.machine_life);
         Self {
@@ -178,12 +184,14 @@ impl Streams {
             channels: BTreeMap::new(),
             blocked: Vec::new(),
             excused: Vec::new(),
+            excerpts: Default::default(),
             stall_review: None,
             crowds: Default::default(),
             large: Default::default(),
             backlog: Backlog::default(),
             usage: Usage::default(),
             spool: Spool::default(),
+            archive,
             digests: Digests::default(),
             produced_bytes: 0,
             redone_bytes: 0,
@@ -310,8 +318,9 @@ impl Streams {
     pub fn remove_stream(&mut self, id: StreamId) {
         self.make_local(id);
         self.restart_at(id, Pos::START);
-        self.usage.replace(self.streams[id].usage, Usage::default());
+        self.set_usage(id, Usage::default());
         self.streams.remove(id);
+        self.excerpts.remove(&id);
     }
 
     /// The lowest offset that the stream keeps although it has been read.
