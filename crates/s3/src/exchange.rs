@@ -15,7 +15,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::header::{CONTENT_LENGTH, CONTENT_RANGE, IF_MATCH};
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, IF_MATCH, RANGE};
 use http::request::Parts;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::BodyExt;
@@ -82,7 +82,11 @@ where
             if let Err(Trouble::Passing(_) | Trouble::Silence) = outcome {
                 note_doubt();
             }
-            outcome
+            let answer = outcome?;
+            if is_whole_object(request, &answer) && answer.status() == StatusCode::PARTIAL_CONTENT {
+                compare_with_head(request, signer, &answer, silence).await?;
+            }
+            Ok(answer)
         }
     };
     patience::retry(once, Trouble::setback).await.map_err(Trouble::into_error)
@@ -128,26 +132,58 @@ async fn try_once(
         }
     }
     let answer = judge(request, Response::from(answer).map(|_| content.into()))?;
-    if answer.status().is_success() && Settings::get().is_ok_and(|settings| settings.compares_checksums) {
+    if answer.status().is_success() && compares_checksums() {
         compare_checksums(request, &answer)?;
     }
     Ok(answer)
 }
 
+fn compares_checksums() -> bool {
+    Settings::get().is_ok_and(|settings| settings.compares_checksums)
+}
+
 fn compare_checksums(request: &Parts, answer: &Response<Bytes>) -> Result<(), Trouble> {
-    let (headers, content) = (answer.headers(), answer.body());
+    let headers = answer.headers();
     if let (&Method::PUT, Some(sent)) = (&request.method, request.headers.get(CONTENT_MD5))
         && Checksum::in_etag(headers).is_some_and(|stored| stored.contradicts(sent.as_bytes()))
     {
         return Err(Trouble::Lasting(etag_mismatch("what the store has got")));
     }
-    let whole = format!("bytes 0-{}/{}", content.len().saturating_sub(1), content.len());
-    let is_whole = headers.get(CONTENT_RANGE).map_or(answer.status() == StatusCode::OK, |range| *range == whole);
-    let is_object = request.method == Method::GET && request.headers.contains_key(CHECKSUM_MODE.0);
-    let Some(checksum) = Checksum::of(headers).filter(|_| is_object && is_whole) else { return Ok(()) };
-    let mut comparison = checksum.compare();
+    compare(Checksum::of(headers).filter(|_| is_whole_object(request, answer)), answer.body())
+}
+
+fn compare(checksum: Option<Checksum>, content: &[u8]) -> Result<(), Trouble> {
+    let Some(mut comparison) = checksum.map(Checksum::compare) else { return Ok(()) };
     comparison.add(content);
     comparison.finish().map_err(Trouble::Passing)
+}
+
+fn is_whole_object(request: &Parts, answer: &Response<Bytes>) -> bool {
+    let len = answer.body().len();
+    let is_all = |range: &HeaderValue| *range == format!("bytes 0-{}/{len}", len.saturating_sub(1));
+    request.method == Method::GET
+        && request.headers.contains_key(CHECKSUM_MODE.0)
+        && answer.headers().get(CONTENT_RANGE).map_or(answer.status() == StatusCode::OK, is_all)
+}
+
+/// Stores give no checksum with a range, even with one that is all of the object. So unless its ETag serves, it is asked for.
+async fn compare_with_head(
+    request: &Parts,
+    signer: &Signer,
+    answer: &Response<Bytes>,
+    silence: Duration,
+) -> Result<(), Trouble> {
+    if Checksum::of(answer.headers()).is_some() || !compares_checksums() {
+        return Ok(());
+    }
+    let mut question = request.clone();
+    question.method = Method::HEAD;
+    question.headers.remove(RANGE);
+    let signed = signer.sign(&question, false).await.map_err(|error| Trouble::Unsigned(error.into()))?;
+    let head = try_once(&signed, 0, stream::empty(), silence).await?;
+    let etag = |it: &Response<Bytes>| Some(it.headers().get(ETAG)?.to_str().ok()?.trim_matches('"').to_owned());
+    let is_same = head.status().is_success() && etag(&head) == etag(answer);
+    compare(Checksum::of(head.headers()).filter(|_| is_same), answer.body())
 }
 
 /// When a request last moved.

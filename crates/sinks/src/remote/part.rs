@@ -44,7 +44,6 @@ fn capacity(index: usize, memory_bytes_max: u64) -> u64 {
 }
 
 impl Part {
-    /// `buffer_bytes_max` is shared with the parts that are being sent.
     pub fn new(index: usize, buffer_bytes_max: u64, scratch: &Path) -> Result<Self> {
         let capacity = capacity(index, buffer_bytes_max / 3);
         let content = if capacity <= buffer_bytes_max && index < FIRST_LATE_PART {

@@ -119,7 +119,8 @@ fn the_marker_of_a_folder_does_not_empty_an_object_of_the_same_name() {
 
 #[test]
 fn a_server_that_refuses_only_head_can_be_read() {
-    with_replies([("HEAD", reply(501, "")), ("GET", reply(206, "x")), ("GET", reply(206, "x"))], || {
+    let (head, get) = (|| ("HEAD", reply(501, "")), || ("GET", reply(206, "x")));
+    with_replies([head(), get(), head(), get(), head()], || {
         assert_eq!(bytes_of(&Engine::detached().read("read", &["s3://test/a"]).unwrap()), b"x");
     });
 }
@@ -345,7 +346,9 @@ fn a_range_may_come_with_200_and_an_upload_begin_under_any_name() {
     let replies = [
         ("HEAD", reply(501, "")),
         ("GET", reply(200, "x")),
+        ("HEAD", reply(501, "")),
         ("GET", reply(200, "x")),
+        ("HEAD", reply(501, "")),
         ("POST", reply(200, "<InitiateMultipartUpload><UploadId>1</UploadId></InitiateMultipartUpload>")),
     ];
     with_replies(replies, || {
@@ -500,8 +503,10 @@ fn a_404_without_the_stores_code_is_no_missing_object() {
         ("HEAD", reply(404, GATEWAY)),
         ("GET", reply(404, GATEWAY)),
         ("GET", reply(206, "x")),
+        ("HEAD", reply(404, GATEWAY)),
         ("GET", reply(404, GATEWAY)),
         ("GET", reply(206, "x")),
+        ("HEAD", reply(404, GATEWAY)),
         ("GET", page([("in/empty", 0)], "")),
         ("HEAD", reply(404, GATEWAY)),
         ("GET", error(416, "InvalidRange")),

@@ -21,8 +21,11 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-/// Whole parts that are sent at once, memory allowing.
-const PARTS_AHEAD: u64 = 4;
+/// Whole parts that are sent at once, from memory if that allows, and from scratch files.
+const PARTS_AHEAD: u64 = 8;
+const FILE_PARTS_AHEAD: u64 = 4;
+/// A store takes each part slowly, so parts may fill this many buffers. They are shed when other work needs the memory.
+const BUFFERS_MAX: u64 = 3;
 
 pub struct Sender {
     store: Arc<dyn Access>,
@@ -238,7 +241,8 @@ impl Sender {
         })?;
         self.parts += 1;
         self.note_sent(Request { file: self.files.len() - 1, bytes, memory_bytes, task }, capacity)?;
-        while self.requests.iter().map(|sent| sent.bytes).sum::<u64>() > PARTS_AHEAD * capacity {
+        let ahead = if memory_bytes > 0 { PARTS_AHEAD } else { FILE_PARTS_AHEAD };
+        while self.requests.iter().map(|sent| sent.bytes).sum::<u64>() > ahead * capacity {
             self.await_request()?;
         }
         Ok(())
@@ -247,7 +251,7 @@ impl Sender {
     /// `capacity` is that of the part to be filled next.
     fn note_sent(&mut self, request: Request, capacity: u64) -> Result<()> {
         self.requests.push_back(request);
-        let room = self.buffer_bytes_max.saturating_sub(capacity);
+        let room = (BUFFERS_MAX * self.buffer_bytes_max).saturating_sub(capacity);
         while self.requests.len() > REQUESTS_MAX
             || self.requests.iter().map(|sent| sent.memory_bytes).sum::<u64>() > room
         {
