@@ -19,7 +19,7 @@ const SURVEYED_CHUNKS_MAX: usize = 1024;
 const ROUNDS_AHEAD: usize = 2;
 
 /// Off until the simulator has been through it.
-const IS_ON: bool = false;
+pub(crate) static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
 
 #[derive(Default)]
 pub(super) struct FetchingAhead(BTreeMap<HandOffId, Errand>);
@@ -35,7 +35,7 @@ fn files_of(execution: &Execution, id: NodeId) -> Option<StreamId> {
     let (&wire, &reader) = step.node.inputs.get(port as usize).zip(node.inputs().get(port as usize))?;
     let is_pooled = node.plan.wires[wire as usize].risks.has(Contents::POOLED) && execution.is_in_unordered_pool(id);
     // A worker takes them only once.
-    (IS_ON && is_pooled && !command.has(CommandOption::Worker)).then(|| execution.streams.stream_of(reader))
+    (!OFF.contains('f') && is_pooled && !command.has(CommandOption::Worker)).then(|| execution.streams.stream_of(reader))
 }
 
 /// Whether a slot would be of no use to the scope yet. It is of use if its files can't wait here, or would be slow to lay out.
@@ -55,7 +55,7 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
 /// The pool's `slots` then keep the commands to that width.
 pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots: usize) -> u64 {
     let is_hidden = width > 1 && slots as u64 <= width && !execution.nodes[id].step().contents.has(Contents::ONCE);
-    match IS_ON && is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
+    match !OFF.contains('p') && is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
         true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| ROUNDS_AHEAD)) as u64,
         false => 0,
     }

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Nobody says that the holder of a chunk which isn't borrowed is gone. One that lives is heard from far more often.
 const SILENCE_MAX: Time = Time::from_secs(3);
+/// More would be in the way of a fetch that a reader turns out to need.
+const COMING_CHUNKS_MAX: u64 = 3;
 
 #[derive(Debug, Default)]
 struct Errand {
@@ -122,7 +124,7 @@ impl Shelf {
             return;
         }
         let buffer = self.limits.buffer_bytes;
-        while self.fetches.bytes <= buffer / 32
+        while self.fetches.bytes < COMING_CHUNKS_MAX * self.limits.chunk_bytes_max
             && memory + self.fetches.bytes < buffer / 16 * 11
             && let Some(loan) = self.expected.errands.values_mut().find_map(|errand| errand.unasked.pop_front())
         {
