@@ -115,7 +115,7 @@ fn checkpoint_interval(execution: &Execution) -> Duration {
     CHECKPOINT_INTERVAL * (1 + execution.nodes.len() / checkpoints::CROWD_STEPS) as u32
 }
 
-fn sifter_of(node: &mut Node) -> Option<&mut Sifter> {
+pub(super) fn sifter_of(node: &mut Node) -> Option<&mut Sifter> {
     if let State::Builtin(run) = &mut node.state { run.sifter.as_deref_mut() } else { None }
 }
 

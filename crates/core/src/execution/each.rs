@@ -393,6 +393,10 @@ impl Execution {
         }
         self.move_front(id, number);
         self.wake(id);
+        if ran && !runs && number > self.each(id).front {
+            let joins = Vec::from_iter(self.item(id, number).joins.iter().map(|join| join.reader));
+            super::fetching_ahead::preview(self, id, &joins);
+        }
     }
 
     /// For what the node gives, of which the part from its head item has this.
@@ -471,6 +475,11 @@ impl Execution {
     pub(super) fn width_of(&self, id: NodeId) -> u64 {
         let State::Each(each) = &self.nodes[id].state else { unreachable!("it is a running each") };
         each.width
+    }
+
+    /// Whether it has begun no more items than its width.
+    pub(super) fn is_within_width(&self, id: NodeId) -> bool {
+        matches!(&self.nodes[id].state, State::Each(each) if each.running.saturating_sub(each.held_items()) <= each.width)
     }
 
     pub(super) fn running_in(&self, id: NodeId) -> u64 {

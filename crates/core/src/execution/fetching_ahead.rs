@@ -1,14 +1,17 @@
 //! A command can't start before its `files` have ended. So in a named pool it waits for them without a slot, and the engine
 //! that is [expected to run it](crate::placement) fetches them meanwhile.
 
-use super::agenda::Deferred;
+use super::agenda::{Deferred, Task};
+use super::builtin::sifter_of;
 use super::queueing::has_input;
-use super::{Execution, NodeId};
+use super::sifting::Sifter;
+use super::{Execution, NodeId, Producer, State};
+use crate::Time;
 use crate::placement::HandOffId;
 use crate::plan::Contents;
-use crate::streams::{Errand, StreamId};
+use crate::streams::{Errand, ReaderId, StreamId, Streams};
 use offshoot_graph::{CommandOption, Op};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Laying out more takes over a second, which is worth a slot that nobody else wants.
 const LATE_LAYOUT_BYTES_MAX: u64 = 512 << 20;
@@ -17,12 +20,38 @@ const SURVEYED_CHUNKS_MAX: usize = 1024;
 /// How many items wait for each slot, if their files are on the pool's engines. With only one, most machines would have
 /// none whose files they hold.
 const ROUNDS_AHEAD: usize = 2;
+const GATHERING_TIME: Time = Time::from_secs(1);
 
 /// Off until the simulator has been through it.
 pub(crate) static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
 
 #[derive(Default)]
-pub(super) struct FetchingAhead(BTreeMap<HandOffId, Errand>);
+pub(super) struct FetchingAhead {
+    readers: BTreeMap<HandOffId, Reader>,
+    /// By their `each`.
+    gatherings: BTreeMap<NodeId, Gathering>,
+}
+
+/// The files of many items end at once, but their filters finish in any order. Those that were begun beyond the width wait
+/// a moment for the others, whose slots they would take.
+#[derive(Default)]
+struct Gathering {
+    awaited: BTreeSet<HandOffId>,
+    held: BTreeSet<HandOffId>,
+    until: Option<Time>,
+}
+
+/// A hand-off that waits for a slot, and takes files from its pool.
+struct Reader {
+    files: StreamId,
+    /// For its errands. Those that were handed off first will start first.
+    number: u64,
+    errand: Option<Errand>,
+    /// The `each` that has all of an item's commands in it.
+    each: Option<NodeId>,
+    /// Whether it was begun beyond that one's width, and has yet to be let go on.
+    may_be_held: bool,
+}
 
 /// The `files` of a scope's only command, if they come from a pool that it may be in itself.
 fn files_of(execution: &Execution, id: NodeId) -> Option<StreamId> {
@@ -56,7 +85,7 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
 pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots: usize) -> u64 {
     let is_hidden = width > 1 && slots as u64 <= width && !execution.nodes[id].step().contents.has(Contents::ONCE);
     match !OFF.contains('p') && is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
-        true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| ROUNDS_AHEAD)) as u64,
+        true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| crate::placement::berths::knob("R", ROUNDS_AHEAD as f32) as usize)) as u64,
         false => 0,
     }
 }
@@ -64,31 +93,131 @@ pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots:
 /// The hand-off waits for a slot, and more of its files may have come.
 pub(super) fn follow_files(execution: &mut Execution, hand_off: HandOffId) {
     let id = execution.hand_offs[hand_off];
-    let Some(files) = files_of(execution, id).filter(|&it| execution.streams.has_references(it)) else { return };
-    if execution.item_with_all_commands_in(id).is_some() {
+    let Some(files) = files_of(execution, id) else { return };
+    if !execution.fetching_ahead.readers.contains_key(&hand_off) {
+        add_reader(execution, hand_off, files);
+    }
+    if execution.streams.head(files).ended() {
+        stop_awaiting(execution, hand_off);
+    }
+    if !execution.streams.has_references(files) {
+        return;
+    }
+    if execution.fetching_ahead.readers[&hand_off].each.is_some() {
         execution.streams.note_excerpt(files);
     }
-    execution.placement.choose_berth(hand_off, execution.streams.holders(files).take(SURVEYED_CHUNKS_MAX));
+    execution.placement.choose_berth(hand_off, execution.streams.far_chunks(files, 0).take(SURVEYED_CHUNKS_MAX));
     // By then it has a slot, if one is free.
     execution.agenda.defer(Deferred::FetchAhead(hand_off));
 }
 
-pub(super) fn tell_berth(execution: &mut Execution, hand_off: HandOffId) {
-    let Some(&id) = execution.hand_offs.get(hand_off) else { return };
-    let Some((berth, files)) = execution.placement.berth_of(hand_off).zip(files_of(execution, id)) else { return };
-    let is_stale = |errand: &Errand| errand.engine != berth || execution.streams.is_outdated(errand);
-    if execution.fetching_ahead.0.get(&hand_off).is_some_and(is_stale) {
-        end_errand(execution, hand_off);
+fn add_reader(execution: &mut Execution, hand_off: HandOffId, files: StreamId) {
+    let each = execution.item_with_all_commands_in(execution.hand_offs[hand_off]).map(|(each, _)| each);
+    let may_be_held = each.is_some_and(|it| !execution.is_within_width(it));
+    let reader = Reader { files, number: execution.outbox.new_id(), errand: None, each, may_be_held };
+    execution.fetching_ahead.readers.insert(hand_off, reader);
+    execution.placement.expect_berth(hand_off);
+    if let Some(each) = each.filter(|_| !may_be_held) {
+        execution.fetching_ahead.gatherings.entry(each).or_default().awaited.insert(hand_off);
     }
-    let Execution { fetching_ahead, streams, .. } = execution;
-    let errand = fetching_ahead.0.entry(hand_off).or_insert_with(|| streams.new_errand(berth));
-    streams.extend_errand(errand, files, !streams.head(files).ended());
 }
 
-/// The hand-off has been placed, is about to be withdrawn, or is expected elsewhere.
+/// The hand-off could start. Says whether it is to wait for others first.
+pub(super) fn hold_for_others(execution: &mut Execution, hand_off: HandOffId) -> bool {
+    let FetchingAhead { readers, gatherings } = &mut execution.fetching_ahead;
+    let Some(reader) = readers.get_mut(&hand_off).filter(|reader| reader.may_be_held) else { return false };
+    let gathering = reader.each.and_then(|each| gatherings.get_mut(&each));
+    reader.may_be_held = gathering.is_some();
+    let Some(gathering) = gathering else { return false };
+    let until = *gathering.until.get_or_insert(execution.now + GATHERING_TIME);
+    if gathering.held.insert(hand_off) {
+        execution.set_alarm(until, execution.hand_offs[hand_off]);
+    }
+    true
+}
+
+fn stop_awaiting(execution: &mut Execution, hand_off: HandOffId) {
+    let FetchingAhead { readers, gatherings } = &mut execution.fetching_ahead;
+    let Some(each) = readers.get(&hand_off).and_then(|reader| reader.each) else { return };
+    let Some(Gathering { awaited, held, until }) = gatherings.get_mut(&each) else { return };
+    awaited.remove(&hand_off);
+    if awaited.is_empty() || until.is_some_and(|until| until <= execution.now) {
+        let held = Vec::from_iter(held.iter().filter_map(|it| Some(readers.get(it)?.files)));
+        gatherings.remove(&each);
+        held.into_iter().for_each(|files| execution.agenda.push(Task::Stream(files)));
+    }
+}
+
+/// The scope has been woken, and its gathering may be over.
+pub(super) fn review_gathering(execution: &mut Execution, id: NodeId) {
+    let FetchingAhead { readers, gatherings } = &execution.fetching_ahead;
+    let is_held = |it: &HandOffId| readers.get(it).and_then(|own| gatherings.get(&own.each?)).is_some_and(|all| all.held.contains(it));
+    execution.hand_off_at(id).filter(is_held).into_iter().for_each(|hand_off| stop_awaiting(execution, hand_off));
+}
+
+/// Ends an errand that is out of date, and gives the one for the hand-off's berth.
+fn errand_of(execution: &mut Execution, hand_off: HandOffId) -> Option<(&mut Errand, StreamId, &mut Streams)> {
+    let Execution { fetching_ahead, streams, placement, .. } = execution;
+    let Reader { files, number, errand, .. } = fetching_ahead.readers.get_mut(&hand_off)?;
+    let berth = placement.berth_of(hand_off)?;
+    let stale = errand.take_if(|it| it.engine != berth || streams.is_outdated(it, *files));
+    stale.filter(|it| placement.is_child(it.engine.id)).into_iter().for_each(|it| streams.end_errand(it, None));
+    Some((errand.get_or_insert_with(|| Errand::new(*number, berth)), *files, streams))
+}
+
+pub(super) fn tell_berth(execution: &mut Execution, hand_off: HandOffId) {
+    errand_of(execution, hand_off).into_iter().for_each(|(errand, files, streams)| streams.follow_errand(errand, files));
+}
+
+/// The hand-off has been placed, or is about to be withdrawn.
 pub(super) fn end_errand(execution: &mut Execution, hand_off: HandOffId) {
-    let errand = execution.fetching_ahead.0.remove(&hand_off);
+    stop_awaiting(execution, hand_off);
+    let errand = execution.fetching_ahead.readers.remove(&hand_off).and_then(|reader| reader.errand);
     if let Some(errand) = errand.filter(|it| execution.placement.is_child(it.engine.id)) {
         execution.streams.end_errand(errand, execution.placement.peer_of(hand_off));
     }
+}
+
+/// An item of this `each` has finished before an earlier one, so no filter sees its files yet. With the longest first, that
+/// is so for most items until the last has ended. The filters' conditions tell all the same who will want each file.
+pub(super) fn preview(execution: &mut Execution, each: NodeId, outputs: &[ReaderId]) {
+    if OFF.contains('v') { return }
+    // Trying a header must cost far less than fetching its file.
+    let bytes_min = execution.fetching_ahead.readers.len() as u64 * execution.limits.lend_bytes_min;
+    for (port, &output) in outputs.iter().enumerate().filter(|_| bytes_min > 0) {
+        let files = execution.streams.far_files(execution.streams.stream_of(output), bytes_min);
+        let filters = if files.is_empty() { Vec::new() } else { filters_of(execution, execution.nodes[each].outs[port]) };
+        for file in files {
+            for hand_off in takers_of(execution, &filters, &file.record) {
+                if execution.placement.berth_of(hand_off).is_none() {
+                    execution.placement.choose_berth(hand_off, file.chunks.iter().cloned());
+                }
+                errand_of(execution, hand_off).into_iter().for_each(|(it, _, streams)| streams.add_to_errand(it, &file.chunks));
+            }
+        }
+    }
+}
+
+/// The waiting hand-offs whose files one step takes from this stream, each with that step.
+fn filters_of(execution: &Execution, source: StreamId) -> Vec<(HandOffId, NodeId)> {
+    let filter = |(&hand_off, reader): (&HandOffId, &Reader)| {
+        let &Producer::Node(step) = execution.producers.get(reader.files)? else { return None };
+        let node = execution.nodes.get(step).filter(|node| matches!(node.state, State::Builtin(_)))?;
+        (execution.streams.stream_of(*node.inputs().first()?) == source).then_some((hand_off, step))
+    };
+    execution.fetching_ahead.readers.iter().filter_map(filter).collect()
+}
+
+/// Most filters compare one expression of the file with a key of their own, and that is evaluated once.
+fn takers_of(execution: &mut Execution, filters: &[(HandOffId, NodeId)], record: &[u8]) -> Vec<HandOffId> {
+    let mut known = None;
+    let takes = |&&(_, step): &&(HandOffId, NodeId)| {
+        let Some(sieve) = sifter_of(&mut execution.nodes[step]).map(Sifter::sieve) else { return false };
+        if known.is_none() {
+            known = sieve.hash_of(record).and_then(|hash| Some((sieve.key()?.0.clone(), hash)));
+        }
+        let is_other = sieve.key().zip(known.as_ref()).is_some_and(|(own, (key, hash))| own.1 != *hash && own.0 == key);
+        !is_other && !sieve.drops(record)
+    };
+    filters.iter().filter(takes).map(|&(hand_off, _)| hand_off).collect()
 }

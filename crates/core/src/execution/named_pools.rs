@@ -181,7 +181,8 @@ impl Execution {
             }
             let bytes = self.pooled_inputs_with_risks(id).map(|(input, _)| self.streams.head(input).offset).sum();
             let supply = if is_waiting { self.supply_while_waiting(id) } else { self.supply_of(id) };
-            self.placement.set_supply(hand_off, supply, bytes);
+            let is_held = is_waiting && supply == Supply::Ended && fetching_ahead::hold_for_others(self, hand_off);
+            self.placement.set_supply(hand_off, if is_held { Supply::Dry } else { supply }, bytes);
             if is_waiting {
                 fetching_ahead::follow_files(self, hand_off);
             }

@@ -245,7 +245,10 @@ impl Execution {
             Some(State::Each(_)) => self.run_each(id),
             Some(State::Holding(_)) => self.review_held(id),
             Some(State::Finished { .. }) => self.conclude(id),
-            Some(State::Scope(_)) => self.hand_off_unless_dry(id),
+            Some(State::Scope(_)) => {
+                super::fetching_ahead::review_gathering(self, id);
+                self.hand_off_unless_dry(id)
+            }
             None => {}
         }
         Ok(())

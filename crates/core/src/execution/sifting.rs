@@ -35,6 +35,10 @@ impl Sifter {
         Some(Box::new(Self { sieve, input, output, given: 0, took_barrier_at: execution.now, owed: None }))
     }
 
+    pub fn sieve(&mut self) -> &mut Sieve {
+        &mut self.sieve
+    }
+
     /// Says whether it moved, and how many headers it tried.
     pub fn pass_dropped_files(&mut self, streams: &mut Streams) -> (bool, u64) {
         let passes_barriers = self.may_pass_barriers(streams);

@@ -72,7 +72,7 @@ impl Hosts {
 }
 
 impl Placement {
-    fn slowness_of(&self, engine: EngineId) -> f32 {
+    pub(super) fn slowness_of(&self, engine: EngineId) -> f32 {
         self.hosts.slowness(self.children[&engine].peer.address.ip()).unwrap_or(1.0)
     }
 

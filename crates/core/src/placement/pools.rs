@@ -452,8 +452,8 @@ impl Placement {
                 self.requeue(hand_off);
             }
             let Some((hand_off, engine)) = self.next_placement(id) else { break };
-            let (engine, lane) = (self.nearest_equal(&self.pools[id], hand_off, engine), self.outbox.new_id());
-            self.enter_lane(id, self.user_for_slot(id, hand_off, engine), engine, lane);
+            let ((hand_off, engine), lane) = (self.match_berths(id, hand_off, engine), self.outbox.new_id());
+            self.enter_lane(id, hand_off, engine, lane);
         }
         self.place_before_returning(id);
         self.serve_early_users(id);

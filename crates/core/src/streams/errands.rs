@@ -1,8 +1,11 @@
 //! The owner's side of having a child [fetch the input](super::shelf) of a hand-off that has yet to be placed.
 
+use super::buffer::{Found, Part};
 use super::{StreamId, Streams};
-use crate::wire::Note;
+use crate::wire::{ChunkName, Loan, Note};
 use crate::{EngineId, Peer};
+use bytes::Bytes;
+use offshoot_graph::{FileHeader, Piece, item};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Of one hand-off. The rest is fetched when it starts.
@@ -11,34 +14,56 @@ const CHUNKS_MAX: usize = 4096;
 /// What one child has been told of one hand-off's input.
 #[derive(Debug)]
 pub(crate) struct Errand {
+    /// Lower ones are fetched first.
     number: u64,
     pub engine: Peer,
-    reached: BTreeMap<StreamId, u64>,
+    /// The offset up to which it has been told of the input.
+    reached: u64,
     chunks: usize,
-    logs: BTreeSet<(EngineId, u64)>,
+    /// The highest offset that it has been told of in each log.
+    logs: BTreeMap<(EngineId, u64), u64>,
+}
+
+impl Errand {
+    pub fn new(number: u64, engine: Peer) -> Self {
+        Self { number, engine, reached: 0, chunks: 0, logs: BTreeMap::new() }
+    }
+
+    fn is_news(&mut self, name: ChunkName) -> bool {
+        let log = (name.engine, name.log);
+        let is_news = self.chunks < CHUNKS_MAX && self.logs.get(&log).is_none_or(|&told| told < name.offset);
+        self.logs.extend(is_news.then_some((log, name.offset)));
+        self.chunks += usize::from(is_news);
+        is_news
+    }
+}
+
+/// A file whose body is on other engines.
+pub(crate) struct FarFile {
+    /// Its header, as the item that a lambda is given.
+    pub record: Bytes,
+    pub chunks: Vec<Loan>,
 }
 
 impl Streams {
-    pub fn new_errand(&mut self, engine: Peer) -> Errand {
-        Errand { number: self.outbox.new_id(), engine, reached: BTreeMap::new(), chunks: 0, logs: BTreeSet::new() }
+    /// Whether some of the input has been taken back since.
+    pub fn is_outdated(&self, errand: &Errand, input: StreamId) -> bool {
+        self.streams[input].head.offset < errand.reached
     }
 
-    /// Whether some of what it names has been taken back.
-    pub fn is_outdated(&self, errand: &Errand) -> bool {
-        errand.reached.iter().any(|(&id, &offset)| self.streams.get(id).is_none_or(|it| it.head.offset < offset))
+    /// Tells the child of the input's chunks that have come since. Those on its own machine are quick to fetch, and are left
+    /// out once the hand-off could start.
+    pub fn follow_errand(&mut self, errand: &mut Errand, input: StreamId) {
+        let head = self.streams[input].head;
+        let from = std::mem::replace(&mut errand.reached, head.offset);
+        let fresh = self.far_chunks(input, from).take(CHUNKS_MAX - errand.chunks);
+        let chunks = Vec::from_iter(fresh.filter(|it| !head.ended() || it.holder.address.ip() != errand.engine.address.ip()));
+        self.add_to_errand(errand, &chunks);
     }
 
-    /// Tells the child of the chunks that have come since. Those on its own machine are quick to fetch, and are left out
-    /// unless it has time to spare.
-    pub fn extend_errand(&mut self, errand: &mut Errand, id: StreamId, has_time: bool) {
-        let (stream, to) = (&self.streams[id], errand.engine);
-        let from = errand.reached.insert(id, stream.head.offset).unwrap_or(0);
-        let fresh = stream.buffer.references_from(from).take(CHUNKS_MAX - errand.chunks);
-        let loans = fresh.filter_map(|(_, reference)| self.shelf.describe(reference.name));
-        let is_worth_it = |holder: Peer| holder.id != to.id && (has_time || holder.address.ip() != to.address.ip());
-        let loans = Vec::from_iter(loans.filter(|loan| is_worth_it(loan.holder)));
-        errand.chunks += loans.len();
-        errand.logs.extend(loans.iter().map(|loan| (loan.name.engine, loan.name.log)));
+    pub fn add_to_errand(&mut self, errand: &mut Errand, chunks: &[Loan]) {
+        let to = errand.engine;
+        let loans = Vec::from_iter(chunks.iter().filter(|it| it.holder.id != to.id && errand.is_news(it.name)).cloned());
         if !loans.is_empty() {
             self.shelf.tell_berth(to, Note::Expect { errand: errand.number, loans });
         }
@@ -51,14 +76,30 @@ impl Streams {
         }
         self.shelf.tell_berth(engine, Note::Unexpect { errand: number });
         if let Some(delegate) = delegate.filter(|it| it.id != engine.id && it.address.ip() == engine.address.ip()) {
-            self.shelf.tell_berth(delegate, Note::Beside { engine, logs });
+            self.shelf.tell_berth(delegate, Note::Beside { engine, logs: BTreeSet::from_iter(logs.into_keys()) });
         }
     }
 
-    /// The holders of a stream's first chunks, each with the length of one.
-    pub fn holders(&self, id: StreamId) -> impl Iterator<Item = (Peer, u64)> {
-        let loans = self.streams[id].buffer.references_from(0).map(|(_, it)| self.shelf.describe(it.name));
-        loans.map_while(|loan| loan.map(|it| (it.holder, it.span.length)))
+    /// Those from this offset on, up to any that is in the cache.
+    pub fn far_chunks(&self, id: StreamId, from: u64) -> impl Iterator<Item = Loan> {
+        self.streams[id].buffer.references_from(from).map_while(|(_, it)| self.shelf.describe(it.name))
+    }
+
+    /// Those at the start of a stream that have at least this much in references, as far as their headers are in memory.
+    pub fn far_files(&self, id: StreamId, bytes_min: u64) -> Vec<FarFile> {
+        let Found::Cells(cells, 0) = self.streams[id].buffer.find(0) else { return Vec::new() };
+        let (mut files, mut open) = (Vec::new(), None::<(&Bytes, Vec<Loan>)>);
+        for cell in cells.iter().take(CHUNKS_MAX) {
+            match (&cell.part, &mut open) {
+                (Part::Here(Piece::FileStart(header)), _) => open = Some((header, Vec::new())),
+                (Part::Far(it), Some((_, chunks))) if !it.is_parcel => chunks.extend(self.shelf.describe(it.name)),
+                (Part::Here(Piece::FileEnd), _) => files.extend(open.take()),
+                _ => {}
+            }
+        }
+        let large = files.into_iter().filter(|(_, chunks)| chunks.iter().map(|it| it.span.length).sum::<u64>() >= bytes_min);
+        let record = |header| item::to_bytes(&FileHeader::decode(header).to_record());
+        large.map(|(header, chunks)| FarFile { record: record(header), chunks }).collect()
     }
 
     /// Says that the stream is an item's own part of an outer one. Its shared chunks count as unread only there.
