@@ -22,9 +22,6 @@ const SURVEYED_CHUNKS_MAX: usize = 1024;
 const ROUNDS_AHEAD: usize = 2;
 const GATHERING_TIME: Time = Time::from_secs(1);
 
-/// Off until the simulator has been through it.
-pub(crate) static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-
 #[derive(Default)]
 pub(super) struct FetchingAhead {
     readers: BTreeMap<HandOffId, Reader>,
@@ -64,7 +61,7 @@ fn files_of(execution: &Execution, id: NodeId) -> Option<StreamId> {
     let (&wire, &reader) = step.node.inputs.get(port as usize).zip(node.inputs().get(port as usize))?;
     let is_pooled = node.plan.wires[wire as usize].risks.has(Contents::POOLED) && execution.is_in_unordered_pool(id);
     // A worker takes them only once.
-    (!OFF.contains('f') && is_pooled && !command.has(CommandOption::Worker)).then(|| execution.streams.stream_of(reader))
+    (is_pooled && !command.has(CommandOption::Worker)).then(|| execution.streams.stream_of(reader))
 }
 
 /// Whether a slot would be of no use to the scope yet. It is of use if its files can't wait here, or would be slow to lay out.
@@ -84,8 +81,8 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
 /// The pool's `slots` then keep the commands to that width.
 pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots: usize) -> u64 {
     let is_hidden = width > 1 && slots as u64 <= width && !execution.nodes[id].step().contents.has(Contents::ONCE);
-    match !OFF.contains('p') && is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
-        true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| crate::placement::berths::knob("R", ROUNDS_AHEAD as f32) as usize)) as u64,
+    match is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
+        true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| ROUNDS_AHEAD)) as u64,
         false => 0,
     }
 }
@@ -151,7 +148,9 @@ fn stop_awaiting(execution: &mut Execution, hand_off: HandOffId) {
 /// The scope has been woken, and its gathering may be over.
 pub(super) fn review_gathering(execution: &mut Execution, id: NodeId) {
     let FetchingAhead { readers, gatherings } = &execution.fetching_ahead;
-    let is_held = |it: &HandOffId| readers.get(it).and_then(|own| gatherings.get(&own.each?)).is_some_and(|all| all.held.contains(it));
+    let is_held = |it: &HandOffId| {
+        readers.get(it).and_then(|own| gatherings.get(&own.each?)).is_some_and(|all| all.held.contains(it))
+    };
     execution.hand_off_at(id).filter(is_held).into_iter().for_each(|hand_off| stop_awaiting(execution, hand_off));
 }
 
@@ -166,7 +165,9 @@ fn errand_of(execution: &mut Execution, hand_off: HandOffId) -> Option<(&mut Err
 }
 
 pub(super) fn tell_berth(execution: &mut Execution, hand_off: HandOffId) {
-    errand_of(execution, hand_off).into_iter().for_each(|(errand, files, streams)| streams.follow_errand(errand, files));
+    errand_of(execution, hand_off)
+        .into_iter()
+        .for_each(|(errand, files, streams)| streams.follow_errand(errand, files));
 }
 
 /// The hand-off has been placed, or is about to be withdrawn.
@@ -181,18 +182,20 @@ pub(super) fn end_errand(execution: &mut Execution, hand_off: HandOffId) {
 /// An item of this `each` has finished before an earlier one, so no filter sees its files yet. With the longest first, that
 /// is so for most items until the last has ended. The filters' conditions tell all the same who will want each file.
 pub(super) fn preview(execution: &mut Execution, each: NodeId, outputs: &[ReaderId]) {
-    if OFF.contains('v') { return }
     // Trying a header must cost far less than fetching its file.
     let bytes_min = execution.fetching_ahead.readers.len() as u64 * execution.limits.lend_bytes_min;
     for (port, &output) in outputs.iter().enumerate().filter(|_| bytes_min > 0) {
         let files = execution.streams.far_files(execution.streams.stream_of(output), bytes_min);
-        let filters = if files.is_empty() { Vec::new() } else { filters_of(execution, execution.nodes[each].outs[port]) };
+        let filters =
+            if files.is_empty() { Vec::new() } else { filters_of(execution, execution.nodes[each].outs[port]) };
         for file in files {
             for hand_off in takers_of(execution, &filters, &file.record) {
                 if execution.placement.berth_of(hand_off).is_none() {
                     execution.placement.choose_berth(hand_off, file.chunks.iter().cloned());
                 }
-                errand_of(execution, hand_off).into_iter().for_each(|(it, _, streams)| streams.add_to_errand(it, &file.chunks));
+                errand_of(execution, hand_off)
+                    .into_iter()
+                    .for_each(|(it, _, streams)| streams.add_to_errand(it, &file.chunks));
             }
         }
     }

@@ -33,8 +33,6 @@ const SHORT_CHAIN_SHARE: f32 = 0.25;
 /// A user may end this much later at its berth than the longest one of its step would on the fastest host.
 const LATENESS_MAX: f32 = 1.1;
 
-pub(crate) fn knob(k: &str, d: f32) -> f32 { std::env::var(k).map_or(d, |v| v.parse().unwrap()) }
-
 #[derive(Debug)]
 struct User {
     /// How many times the pool's slots are filled by earlier users of its step.
@@ -189,14 +187,21 @@ impl Placement {
         let fastest = others.iter().map(|&it| self.slowness_of(it)).fold(f32::MAX, f32::min);
         let near = hosts.into_iter().take(HOSTS_MAX).flat_map(|host| pool.berths.engines_on(host));
         let candidates = old.map(|it| it.0).into_iter().chain(on_engine.keys().copied()).chain(near).chain(others);
-        let (is_early, slots, lambda) = (self.is_early(id) && self.now >= user.turn_at + SETTLING_TIME, pool.usage.slots, knob("L", SHARE_A_ROUND));
+        let (is_early, slots) = (self.is_early(id) && self.now >= user.turn_at + SETTLING_TIME, pool.usage.slots);
         let best = candidates.filter(|&engine| pool.is_berth(engine)).min_by_key(|&engine| {
-            let users = pool.berths.users_at(engine).iter().take(NEIGHBOURS_MAX * slots).filter(|(_, other)| *other != id);
+            let users =
+                pool.berths.users_at(engine).iter().take(NEIGHBOURS_MAX * slots).filter(|(_, other)| *other != id);
             let rivals = if is_early { users.clone().filter(|(own, _)| own == round).count() / slots } else { 0 };
             let missing = 1.0 - on_host.get(&self.host_of(engine)).map_or(0.0, |&held| held as f32 / bytes as f32);
-            let cost = missing + lambda * users.count() as f32 / slots as f32;
+            let cost = missing + SHARE_A_ROUND * users.count() as f32 / slots as f32;
             let is_new = old.is_none_or(|(old, _)| old != engine);
-            (self.would_be_late(pool, id, engine, fastest), rivals, cost.to_bits(), is_new, Reverse(on_engine.get(&engine)))
+            (
+                self.would_be_late(pool, id, engine, fastest),
+                rivals,
+                cost.to_bits(),
+                is_new,
+                Reverse(on_engine.get(&engine)),
+            )
         });
         let berths = &mut self.pools[pool_id].berths;
         berths.set_berth(id, best.map(|engine| (engine, old.map_or(self.now, |(_, since)| since))));
@@ -207,12 +212,12 @@ impl Placement {
     fn may_pass(&self, pool: &Pool, first: HandOffId, other: HandOffId) -> bool {
         let [due, own] = [first, other].map(|it| &self.hand_offs[it].subgraph);
         let round = |it| pool.berths.users.get(&it).map_or(0, |(user, _)| user.round);
-        let short = pool.berths.longest_chain(due) * knob("S", SHORT_CHAIN_SHARE);
+        let short = pool.berths.longest_chain(due) * SHORT_CHAIN_SHARE;
         let is_as_urgent = match [due, own].map(chain_of) {
-            [Some(due), Some(own)] => due.min(own).max(short) >= due.max(own) * knob("E", EQUAL_CHAIN_SHARE),
+            [Some(due), Some(own)] => due.min(own).max(short) >= due.max(own) * EQUAL_CHAIN_SHARE,
             [due, own] => due == own,
         };
-        let is_close = round(other) <= round(first) + knob("P", PASSING_ROUNDS_MAX as f32) as usize;
+        let is_close = round(other) <= round(first) + PASSING_ROUNDS_MAX;
         is_as_urgent && is_close && due.step == own.step && !due.runs_once && !self.is_early(other) && !pool.is_mixed()
     }
 

@@ -6,7 +6,7 @@
 //! root. To its owner the subgraph is a *hand-off*, and to its delegate a *guest*. Each *attempt* at it has a number.
 
 mod admission;
-pub(crate) mod berths;
+mod berths;
 mod enlarging;
 mod giving_way;
 mod guests;

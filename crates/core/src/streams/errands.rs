@@ -57,13 +57,15 @@ impl Streams {
         let head = self.streams[input].head;
         let from = std::mem::replace(&mut errand.reached, head.offset);
         let fresh = self.far_chunks(input, from).take(CHUNKS_MAX - errand.chunks);
-        let chunks = Vec::from_iter(fresh.filter(|it| !head.ended() || it.holder.address.ip() != errand.engine.address.ip()));
+        let chunks =
+            Vec::from_iter(fresh.filter(|it| !head.ended() || it.holder.address.ip() != errand.engine.address.ip()));
         self.add_to_errand(errand, &chunks);
     }
 
     pub fn add_to_errand(&mut self, errand: &mut Errand, chunks: &[Loan]) {
         let to = errand.engine;
-        let loans = Vec::from_iter(chunks.iter().filter(|it| it.holder.id != to.id && errand.is_news(it.name)).cloned());
+        let loans =
+            Vec::from_iter(chunks.iter().filter(|it| it.holder.id != to.id && errand.is_news(it.name)).cloned());
         if !loans.is_empty() {
             self.shelf.tell_berth(to, Note::Expect { errand: errand.number, loans });
         }
@@ -97,7 +99,8 @@ impl Streams {
                 _ => {}
             }
         }
-        let large = files.into_iter().filter(|(_, chunks)| chunks.iter().map(|it| it.span.length).sum::<u64>() >= bytes_min);
+        let large =
+            files.into_iter().filter(|(_, chunks)| chunks.iter().map(|it| it.span.length).sum::<u64>() >= bytes_min);
         let record = |header| item::to_bytes(&FileHeader::decode(header).to_record());
         large.map(|(header, chunks)| FarFile { record: record(header), chunks }).collect()
     }

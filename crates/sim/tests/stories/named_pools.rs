@@ -141,6 +141,8 @@ fn beside_the_last_build(others_from: u32, script: impl Fn(&mut Scene<'_>)) {
     .with(|it| {
         let limits = &mut it.settings.limits;
         (limits.copy_bytes_a_worked_second, limits.lend_bytes_min, limits.buffer_bytes) = (1, 4, 1 << 20);
+        // With more, they would wait for their files without a slot.
+        limits.spool_bytes = 16_000;
     })
     .tell(|run| {
         run.keep_running("build-119");
