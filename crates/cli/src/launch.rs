@@ -293,8 +293,8 @@ impl Ready {
         }
         Ok(match finish? {
             Finish::Ended(outcome) => outcome,
-            Finish::Return { incarnation } => {
-                way_back.expect("only then may it return").take(state, incarnation).outcome()
+            Finish::Return { incarnation, again } => {
+                way_back.expect("only then may it return").take(state, incarnation, &again).outcome()
             }
         })
     }

@@ -67,12 +67,12 @@ impl WayBack {
     }
 
     /// It returns only if it has failed.
-    pub fn take(self, state: &Path, incarnation: u32) -> Error {
+    pub fn take(self, state: &Path, incarnation: u32, again: &[String]) -> Error {
         let left = self.timeout_at.map(|time| time.saturating_duration_since(Instant::now()).as_millis());
         let error = std::env::current_exe().map(|program| {
             let mut resume = Command::new(offshoot_os::follow_program(program));
             resume.arg("resume").arg(state).arg(format!("--returns-after={incarnation}"));
-            resume.arg(format!("--request={}", self.request));
+            resume.arg(format!("--request={}", self.request)).args(again.iter().map(|name| format!("--again={name}")));
             // The journal's last word on the pipe may not have reached the store.
             resume.args(offshoot_storage::hand_pipe_over().map(|offset| format!("--stdout-offset={offset}")));
             resume.args(left.map(|left| format!("--milliseconds-left={left}"))).env_clear().envs(self.environment);

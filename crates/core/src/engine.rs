@@ -506,6 +506,11 @@ impl Engine {
         self.coordinator.as_ref()?.standing_failure()
     }
 
+    /// Root only: the names for `--again` under which it has let no command start.
+    pub fn unspent_again(&self) -> Vec<String> {
+        self.coordinator.as_ref().map(|coordinator| coordinator.unspent_again()).unwrap_or_default()
+    }
+
     /// Root only, once it will never be driven again: what to journal so that the next root needn't outwait its engines.
     pub fn record_before_finally(&self) -> Option<Vec<u8>> {
         self.coordinator.as_ref()?.record_before_finally()

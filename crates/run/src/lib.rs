@@ -4,6 +4,7 @@
 pub mod approvals;
 mod briefing;
 pub mod cache;
+pub mod cancels;
 mod changes;
 mod error;
 pub mod failure_key;

@@ -74,7 +74,7 @@ impl Pulses {
         Some(Self { prefix: prefix.into(), machine, name_file, latest_file })
     }
 
-    fn latest(&self) -> Option<Pulse> {
+    pub(crate) fn latest(&self) -> Option<Pulse> {
         let latest: Pulse = serde_json::from_slice(&fs::read(&self.latest_file).ok()?).ok()?;
         (latest.machine == self.machine).then_some(latest)
     }
@@ -110,7 +110,7 @@ impl Pulses {
     }
 }
 
-fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
     let new = path.with_extension(format!("{:x}.new", offshoot_os::random_id()));
     fs::write(&new, content).and_then(|()| fs::rename(&new, path)).inspect_err(|_| _ = fs::remove_file(&new))
 }

@@ -35,6 +35,11 @@ pub fn resident_of(local: &Path) -> Option<String> {
     Some(fs::read_to_string(local.join(FILE)).ok()?.split_once(' ')?.0.into())
 }
 
+/// The last root of this run that began in this local folder.
+pub fn last_incarnation(local: &Path, run_id: &str) -> Option<u32> {
+    fs::read_to_string(local.join(FILE)).ok()?.strip_prefix(run_id)?.strip_prefix(' ')?.parse().ok()
+}
+
 /// If not, the local folder says nothing of whether the run lives, or how it ended.
 pub fn is_last_root_here(state: &Path) -> Result<bool> {
     let local = folder::local(state);

@@ -2,23 +2,23 @@
 //!
 //! Whoever takes a run over [`announce`]s that beside the run's state, before its fence, and again if that was slow. Each replica
 //! lists those notes, and writes what it saw in a [`Bulletin`] on its own disk. A root looks for a fence itself only if
-//! the bulletin has another's note for its run, or is late. Every call blocks.
+//! the bulletin has another's note for its run, or if the replica gives no sign of life. Every call blocks.
 
 use crate::pulses::Pulses;
-use offshoot_custody::Pulse;
+use offshoot_custody::{Hold, LOOK_PATIENCE, LOOK_PERIOD, LOOKS_MAX, Pulse, SIGN_AGE_MAX, Word};
 use offshoot_s3::{Result, notes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 /// A root trusts a bulletin only if it was sure of its run this recently, since it could otherwise have missed a note.
 const GAP_MAX: Duration = Duration::from_secs(30);
 const NOTE_LIFE: Duration = Duration::from_secs(60);
 const PULSE_AGE_MAX: Duration = Duration::from_millis(250);
-const PULSE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// It marks this process's notes.
 static AUTHOR: LazyLock<String> = LazyLock::new(|| format!("{:x}", offshoot_os::random_id()));
@@ -50,56 +50,119 @@ pub struct Bulletin {
     runs: String,
 }
 
-impl Bulletin {
-    pub fn read(path: &Path) -> Option<Self> {
-        serde_json::from_slice(&fs::read(path).ok()?).ok()
-    }
+fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
 
-    fn write(&self, path: &Path) -> io::Result<()> {
-        fs::write(path.with_extension("new"), serde_json::to_vec(self)?)?;
-        fs::rename(path.with_extension("new"), path)
-    }
+fn write(path: &Path, content: &impl Serialize) -> io::Result<()> {
+    crate::pulses::replace(path, &serde_json::to_vec(content)?)
+}
 
-    /// No other root had been at work on the run by `sure_at`. Gives a later time of which that is true. For a root that
-    /// keeps to a `machine`'s pulses, it is that of a pulse.
-    pub fn vouches(&self, state: &str, machine: Option<u64>, sure_at: Duration, now: Duration) -> Option<Duration> {
-        let time = match machine {
-            Some(machine) => self.pulse.filter(|pulse| pulse.machine == machine)?.time,
-            None => self.time,
-        };
-        let run = format!("/{}.", state.rsplit('/').next()?);
-        let is_named = self.runs.split(&run).skip(1).any(|rest| rest.split('/').next() != Some(&**AUTHOR));
-        (!is_named && sure_at < time && self.time <= now && now < sure_at + GAP_MAX).then_some(time)
+/// It has the time of the lookout's last sign of life.
+fn sign_path(bulletin: &Path) -> PathBuf {
+    bulletin.with_extension("sign")
+}
+
+/// What the bulletin at this path says to a root, which may keep to a `machine`'s pulses.
+pub fn word(path: &Path, state: &str, machine: Option<u64>, hold: &Hold) -> Word {
+    let (bulletin, now) = (read::<Bulletin>(path), offshoot_os::now());
+    let is_alive = || read(&sign_path(path)).and_then(|time| now.checked_sub(time)).is_some_and(|it| it < SIGN_AGE_MAX);
+    match bulletin.map_or(Word::Nothing, |bulletin| bulletin.word(state, machine, hold, now)) {
+        Word::Waits if !is_alive() => Word::Nothing,
+        word => word,
     }
 }
 
-/// A replica's or a host's side.
+impl Bulletin {
+    /// For a root that keeps to a `machine`'s pulses, it vouches with the time of a pulse.
+    fn word(&self, state: &str, machine: Option<u64>, hold: &Hold, now: Duration) -> Word {
+        let time = match machine {
+            Some(machine) => self.pulse.filter(|pulse| pulse.machine == machine).map(|pulse| pulse.time),
+            None => Some(self.time),
+        };
+        let run = format!("/{}.", state.rsplit('/').next().unwrap_or_default());
+        let is_named = self.runs.split(&run).skip(1).any(|rest| rest.split('/').next() != Some(&**AUTHOR));
+        match time.filter(|_| !is_named && self.time <= now) {
+            None => Word::Nothing,
+            Some(time) if time <= hold.sure_at() => Word::Waits,
+            Some(time) if now < hold.sure_at() + GAP_MAX => Word::Vouches(time),
+            // The root must ask for itself once, which is of no use before the store answers in time.
+            Some(time) if time.saturating_add(hold.lease()) <= now => Word::Waits,
+            Some(_) => Word::Nothing,
+        }
+    }
+}
+
+/// A replica's or a host's side. Its looks may overlap.
 pub struct Lookout {
     /// The service's `--state`.
     prefix: String,
     bulletin: PathBuf,
     pulses: Option<Pulses>,
-    /// When each note was first seen.
-    seen: BTreeMap<String, Duration>,
+    /// The time of the bulletin, and when each of its notes was first seen.
+    seen: Mutex<(Duration, BTreeMap<String, Duration>)>,
+    /// Its last look was refused, and not only late. Roots may fare better.
+    is_failing: AtomicBool,
 }
 
 impl Lookout {
     pub fn new(prefix: &str, bulletin: PathBuf) -> Self {
-        Self { prefix: prefix.into(), pulses: Pulses::create(prefix, &bulletin), bulletin, seen: BTreeMap::new() }
+        let (pulses, (seen, is_failing)) = (Pulses::create(prefix, &bulletin), Default::default());
+        Self { prefix: prefix.into(), pulses, bulletin, seen, is_failing }
     }
 
-    /// Writes a pulse and the bulletin. The inner error is the disk's. Old notes are removed in the background.
-    pub fn look(&mut self) -> Result<io::Result<()>> {
-        let pulse = self.pulses.as_ref().and_then(|pulses| pulses.recent(PULSE_AGE_MAX, PULSE_PATIENCE));
-        let (time, folder) = (offshoot_os::now(), folder(&self.prefix));
-        let (names, now) = (notes::list(&folder)?, offshoot_os::now());
+    /// Looks at one pace however late the store is, on threads of its own, for as long as anybody `is_listening`. The inner
+    /// error of an answer is the disk's.
+    pub fn start(
+        self,
+        is_listening: impl Fn() -> bool + Send + 'static,
+        on_answer: impl Fn(Result<io::Result<()>>) + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        let new_thread = || thread::Builder::new().name("lookout".into());
+        let keep = move || {
+            thread::scope(|scope| {
+                let mut looks = Vec::<thread::ScopedJoinHandle<'_, _>>::new();
+                while is_listening() {
+                    looks.retain(|look| !look.is_finished());
+                    if looks.len() < LOOKS_MAX {
+                        looks.extend(new_thread().spawn_scoped(scope, || self.look().transpose().map(&on_answer)));
+                    }
+                    if !self.is_failing.load(Relaxed) && !looks.is_empty() {
+                        _ = write(&sign_path(&self.bulletin), &offshoot_os::now());
+                    }
+                    thread::sleep(LOOK_PERIOD);
+                }
+            });
+        };
+        new_thread().spawn(keep).map(drop)
+    }
+
+    /// Writes a pulse and the bulletin, unless the store is too late.
+    fn look(&self) -> Result<Option<io::Result<()>>> {
+        let (began, pulses) = (offshoot_os::now(), self.pulses.as_ref());
+        let has_pulse = pulses.is_none_or(|pulses| pulses.recent(PULSE_AGE_MAX, LOOK_PATIENCE).is_some());
+        let (pulse, time) = (pulses.and_then(Pulses::latest), offshoot_os::now());
+        let looked = notes::list_within(&folder(&self.prefix), LOOK_PATIENCE)
+            .and_then(|names| names.map(|names| self.publish(time, pulse, names)).transpose());
+        let is_pulse_refused = !has_pulse && time < began + LOOK_PATIENCE;
+        self.is_failing.store(is_pulse_refused || matches!(looked, Err(_) | Ok(Some(Err(_)))), Relaxed);
+        looked
+    }
+
+    /// Old notes are removed in the background.
+    fn publish(&self, time: Duration, pulse: Option<Pulse>, names: Vec<String>) -> Result<io::Result<()>> {
+        let ((last_time, seen), now) = (&mut *self.seen.lock().expect("no holder panics"), offshoot_os::now());
+        if time < *last_time {
+            return Ok(Ok(()));
+        }
         let runs = names.iter().filter_map(|name| Some(["/", name.rsplit_once('-')?.0])).flatten().collect();
-        self.seen = names.into_iter().map(|name| (name.clone(), *self.seen.get(&name).unwrap_or(&now))).collect();
-        let folder = offshoot_s3::Object::parse(folder)?;
-        let old = self.seen.extract_if(.., |_, seen| *seen + NOTE_LIFE < now);
+        *seen = names.into_iter().map(|name| (name.clone(), *seen.get(&name).unwrap_or(&now))).collect();
+        *last_time = time;
+        let folder = offshoot_s3::Object::parse(folder(&self.prefix))?;
+        let old = seen.extract_if(.., |_, seen| *seen + NOTE_LIFE < now);
         let old = Vec::from_iter(old.filter_map(|(name, _)| folder.below(&name).ok()));
         offshoot_s3::Task::detach(async move { folder.remove_all(old).await });
-        Ok(Bulletin { time, pulse, runs }.write(&self.bulletin))
+        Ok(write(&self.bulletin, &Bulletin { time, pulse, runs }))
     }
 }
 
@@ -114,14 +177,16 @@ mod tests {
             pulse: Some(Pulse { machine: 7, time: Duration::from_secs(99) }),
             runs: format!("/another.1/other.{0}/taken.{0}/taken.1", *AUTHOR),
         };
-        let vouches = |run, sure_at, now| {
-            bulletin.vouches(&format!("s3://b/{run}"), None, Duration::from_secs(sure_at), Duration::from_secs(now))
+        let word = |run, machine, sure_at, now| {
+            let hold = Hold::new(Duration::from_secs(10), Duration::from_secs(sure_at));
+            bulletin.word(&format!("s3://b/{run}"), machine, &hold, Duration::from_secs(now))
         };
-        assert_eq!(vouches("other", 98, 101), Some(bulletin.time));
-        for (run, sure_at, now) in [("taken", 98, 101), ("other", 30, 101), ("other", 101, 102), ("other", 98, 99)] {
-            assert_eq!(vouches(run, sure_at, now), None, "{run} {sure_at} {now}");
+        assert_eq!(word("other", None, 98, 101), Word::Vouches(bulletin.time));
+        for (run, sure_at, now) in [("taken", 98, 101), ("other", 30, 101), ("other", 98, 99)] {
+            assert_eq!(word(run, None, sure_at, now), Word::Nothing, "{run} {sure_at} {now}");
         }
-        let on = |machine| bulletin.vouches("s3://b/other", Some(machine), Duration::from_secs(98), bulletin.time);
-        assert_eq!((on(7), on(8)), (Some(Duration::from_secs(99)), None));
+        assert_eq!([word("other", None, 101, 102), word("other", None, 30, 111)], [Word::Waits; 2]);
+        let on = |machine| word("other", Some(machine), 98, 100);
+        assert_eq!((on(7), on(8)), (Word::Vouches(Duration::from_secs(99)), Word::Nothing));
     }
 }

@@ -1,7 +1,9 @@
 //! Small objects through which processes on different machines tell each other things. Every call blocks.
 
+use crate::limits::briefly;
 use crate::{Object, Result, wait};
 use futures::TryStreamExt;
+use std::time::Duration;
 
 pub fn read(url: &str) -> Result<Option<Vec<u8>>> {
     Ok(wait(Object::parse(url)?.read())?.map(Vec::from))
@@ -33,6 +35,21 @@ pub fn remove(url: &str) -> Result<()> {
 
 /// The last part of the name of each note below a prefix.
 pub fn list(prefix: &str) -> Result<Vec<String>> {
+    wait(names(prefix))
+}
+
+/// The same, or `None` if it takes longer.
+pub fn list_within(prefix: &str, patience: Duration) -> Result<Option<Vec<String>>> {
+    wait(async { briefly(patience, names(prefix)).await.transpose() })
+}
+
+/// `None` also if it takes longer.
+pub fn read_within(url: &str, patience: Duration) -> Result<Option<Vec<u8>>> {
+    let object = Object::parse(url)?;
+    Ok(wait(async { briefly(patience, object.read()).await.transpose() })?.flatten().map(Vec::from))
+}
+
+async fn names(prefix: &str) -> Result<Vec<String>> {
     let listed = Object::parse(prefix)?.list_tree("");
-    wait(listed.map_ok(|note| note.into_object().key.filename().unwrap_or_default().to_owned()).try_collect())
+    listed.map_ok(|note| note.into_object().key.filename().unwrap_or_default().to_owned()).try_collect().await
 }

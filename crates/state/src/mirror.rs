@@ -9,6 +9,8 @@
 //! A sync sometimes repeats the end of its file, in place of many small objects. So the number of objects follows the size
 //! of the folder, and not its age.
 
+mod outrunning;
+
 use crate::encoding::{decode, encode, key_of};
 use crate::error::{Context, Result, fail};
 use crate::folder::{DATA, LOCK, open_private};
@@ -16,18 +18,17 @@ use crate::journal::{already_a_run, no_run, read_if_begun};
 use crate::prefix::Prefix;
 use crate::remote::wait;
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::stream::{self, FuturesUnordered};
+use futures::future::{try_join, try_join_all};
+use futures::stream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, write_at};
 use offshoot_s3::limits::REQUESTS_MAX;
 use offshoot_s3::{Listed, Object, Task};
-use offshoot_treatment::Fault;
+use outrunning::Chase;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
-use std::future::ready;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -50,8 +51,7 @@ const TRIES_MAX: usize = 50;
 /// How many numbers are tried at once, by how often a live root has been ahead.
 const FENCES_AT_ONCE: [u64; 7] = [1, 1, 1, 1, 16, 32, 64];
 const FENCES_AT_ONCE_MAX: u64 = 128;
-/// How often a root asks whether it is fenced, before it gives up.
-const FENCE_ASKS_MAX: u32 = 3;
+const WAITS_AN_ASK: u32 = 4;
 /// A replaced root that is running finds that out in a quarter of its lease.
 const HAND_OVER_TIME_MAX: Duration = Duration::from_secs(30);
 /// A root that hasn't saved for this long also looks before it puts, since the series may be another run's by now.
@@ -99,6 +99,8 @@ pub struct Mirror {
     taken_at: Option<Instant>,
     /// The first number that this root hasn't taken. It changes under the lock of `state`, which a save holds for long.
     next: AtomicU64,
+    /// The last number that a save has been sent for.
+    tried: AtomicU64,
     state: Mutex<State>,
     /// A put that must be refused.
     probe: Mutex<Option<Task<offshoot_s3::Result<bool>>>>,
@@ -109,6 +111,8 @@ struct State {
     objects: Vec<Saved>,
     /// When it last knew the run to be its own, by a clock that counts suspend.
     proved_at: Duration,
+    /// The last plea that it has made way for.
+    heeded: Option<u64>,
 }
 
 struct Saved {
@@ -192,7 +196,8 @@ impl Mirror {
             copy,
             taken_at: None,
             next: 0.into(),
-            state: State { objects: Vec::new(), proved_at: offshoot_os::now() }.into(),
+            tried: 0.into(),
+            state: State { objects: Vec::new(), proved_at: offshoot_os::now(), heeded: None }.into(),
             probe: Mutex::default(),
         })
     }
@@ -235,8 +240,9 @@ impl Mirror {
         let mut newest = wait(list(&series_of(url)?))?.pop().map_or_else(|| no_run(url), |it| Ok(it.number))?;
         let (mirror, mut must_ask) = (Self::for_root(url)?, true);
         let put_fence = |number| mirror.put_as(mirror.writer, number, "", 0, Bytes::new());
-        let mut misses = 0;
+        let (mut misses, mut chase) = (0, Chase::new(&mirror)?);
         for _ in 0..TRIES_MAX {
+            chase.note_try(newest);
             if std::mem::replace(&mut must_ask, true) {
                 may_fence()?;
             }
@@ -274,12 +280,14 @@ impl Mirror {
         Ok(!wait(list(&series_of(url)?))?.is_empty())
     }
 
-    /// Fetches the journal and the ledger, or the whole folder, and changes nothing.
+    /// Fetches the journal and the ledger, or the whole folder, and changes nothing of it.
     pub fn peek(url: &Path, with_data: bool) -> Result<Option<TempDir>> {
         let (mirror, mut unfetched) = (Self::new(series_of(url)?, &std::env::temp_dir())?, 0);
+        let mut chase = Chase::new(&mirror)?;
         for _ in 0..TRIES_MAX {
             let listed = wait(list(&mirror.series))?;
             let Some(newest) = listed.last() else { return Ok(None) };
+            chase.note_try(newest.number);
             let new = &listed[listed.partition_point(|it| it.number < unfetched)..];
             if wait(mirror.fetch(new, with_data))? {
                 return Ok(Some(mirror.copy));
@@ -302,10 +310,12 @@ impl Mirror {
     pub fn save(&self, name: &str, offset: u64, data: Vec<u8>) -> Result<()> {
         let mut state = self.state.lock();
         let number = self.next.load(SeqCst);
+        outrunning::make_way(self, number, &mut state.heeded)?;
         let began = offshoot_os::now();
         if began > state.proved_at + PROOF_AGE_MAX && !wait(self.is_own(number - 1))? {
             return self.check_server().and_then(|()| self.lost());
         }
+        self.tried.store(number, SeqCst);
         if !wait(self.put(number, name, offset, data.into()))? {
             return fail(format!("another root has taken over the run in `{}`", self.series));
         }
@@ -358,43 +368,42 @@ impl Mirror {
         self.taken_at.is_some_and(|time| time.elapsed() < HAND_OVER_TIME_MAX)
     }
 
-    /// Looks for another root's fence, and then for its own newest object.
+    /// Looks for another root's fence, and then for its own newest object. The answer is true of the time when it was asked.
     ///
-    /// It asks again while earlier answers may still come, and counts its waits one by
-    /// one, so that a pause of this process doesn't pass for the store's silence.
+    /// It counts its waits one by one, so that a pause of this process doesn't pass for the store's silence.
     pub fn ownership(&self, patience: Duration) -> Ownership {
-        let ask = async || {
-            let is_ours = loop {
-                let next = self.next.load(SeqCst);
-                // A save may be there before its answer, and a fence after it.
-                let (mut last, mut following) = (next - 1, self.has_written(next).await?);
-                while following == Some(true) {
-                    last += 1;
-                    following = self.has_written(last + 1).await?;
-                }
-                if following.is_none() && self.is_own(last).await? {
-                    break true;
-                }
-                // A save may have removed that object meanwhile.
-                if self.next.load(SeqCst) == next {
-                    break false;
-                }
-            };
-            Ok::<_, Fault>(if is_ours { Ownership::Ours } else { Ownership::Replaced })
-        };
         let answer = wait(async {
-            let (mut asked, next) = (FuturesUnordered::new(), self.next.load(SeqCst));
-            for _ in 0..FENCE_ASKS_MAX {
-                asked.push(ask());
-                let mut answers = asked.by_ref().filter_map(|answer| ready(answer.ok())).chain(stream::pending());
-                if let Ok(Some(ownership)) = tokio::time::timeout(patience / FENCE_ASKS_MAX, answers.next()).await {
-                    return Ok(ownership);
+            let mut ask = std::pin::pin!(self.is_unfenced());
+            for _ in 0..WAITS_AN_ASK {
+                if let Ok(answer) = tokio::time::timeout(patience / WAITS_AN_ASK, &mut ask).await {
+                    return answer.map(|is_ours| if is_ours { Ownership::Ours } else { Ownership::Replaced });
                 }
             }
-            // A save that succeeded meanwhile says as much.
-            Ok(if self.next.load(SeqCst) > next { Ownership::Ours } else { Ownership::Unknown })
+            Ok(Ownership::Unknown)
         });
         answer.unwrap_or(Ownership::Unknown)
+    }
+
+    async fn is_unfenced(&self) -> Result<bool> {
+        loop {
+            let next = self.next.load(SeqCst);
+            // A save may be there before its answer, and a fence after it. The successor may have removed that save too.
+            let beyond =
+                async { if self.tried.load(SeqCst) >= next { self.has_written(next + 1).await } else { Ok(None) } };
+            let (mut following, beyond) = try_join(self.has_written(next), beyond).await?;
+            let mut last = next - 1;
+            while following == Some(true) {
+                last += 1;
+                following = self.has_written(last + 1).await?;
+            }
+            if following.is_none() && beyond != Some(false) && self.is_own(last).await? {
+                return Ok(true);
+            }
+            // A save may have removed that object meanwhile.
+            if self.next.load(SeqCst) == next {
+                return Ok(false);
+            }
+        }
     }
 
     /// Removes a file, or all that is in a folder.

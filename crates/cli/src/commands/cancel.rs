@@ -5,6 +5,7 @@ use crate::Treatments;
 use crate::error::{Error, Result};
 use crate::state::StateArg;
 use offshoot_core::{Outcome, Request, Status};
+use offshoot_run::cancels::{Cancel, CancelNote};
 use offshoot_run::{Ending, Record};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -12,6 +13,9 @@ use std::time::{Duration, Instant};
 /// How long the run is given to end its engines and commands.
 const END_WAIT_MAX: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
+const NOTE_POLL: Duration = Duration::from_millis(250);
+/// A root looks for a note four times in a lease. This is for its answer.
+const ANSWER_SLACK: Duration = Duration::from_secs(5);
 
 /// Stop a run, and wait until it has ended. If its root has died, run its `finally`. It can be resumed later
 #[derive(clap::Args)]
@@ -56,6 +60,50 @@ pub fn run(args: Args, treatments: Treatments<'_>) -> Result {
     }
 }
 
+/// For a state in a bucket, whose last root wasn't started from this folder.
+fn cancel_from_afar(state: &Path) -> Result {
+    let has_succeeded = || Ok::<_, Error>(offshoot_run::success::find(state)?.is_some());
+    let note = if has_succeeded()? { None } else { CancelNote::ask(state)? };
+    let Some(note) = note else {
+        say!("the run is not running, so there is nothing to cancel");
+        return Ok(());
+    };
+    let options = Record::require(state)?.latest_options(state)?.parse()?;
+    let await_news = |old: Cancel, patience: Duration| {
+        let began = Instant::now();
+        while began.elapsed() < patience {
+            match note.read(patience) {
+                Some(answer) if answer != old => return answer,
+                _ => std::thread::sleep(NOTE_POLL),
+            }
+        }
+        old
+    };
+    let answer = match await_news(Cancel::Asked, options.lease.saturating_add(ANSWER_SLACK)) {
+        Cancel::Heard => await_news(Cancel::Heard, options.finally_timeout.saturating_add(END_WAIT_MAX)),
+        answer => answer,
+    };
+    let status = match answer {
+        Cancel::Ended(status) => status,
+        Cancel::Refused => return Err(Error::failed("a service has the run. Use `offshoot submit --cancel`")),
+        _ if has_succeeded()? => Status::Succeeded,
+        Cancel::Heard => {
+            return Err(Error::failed("the run was cancelled, but its root hasn't said that it has ended"));
+        }
+        Cancel::Asked => {
+            return Err(Error::failed(
+                "the run's last root hasn't answered within --lease. It has ended, or will be cancelled when it next reaches \
+                 the store. To run a dead root's `finally`, cancel the run from the machine and the working directory where \
+                 that was started. If that machine is gone, resume the run here and then cancel it",
+            ));
+        }
+    };
+    if status != Status::Cancelled {
+        say!("the run ended as `{}` before it could be cancelled", status.name());
+    }
+    Ok(())
+}
+
 /// Runs the `finally` that a dead root owes, and gives up its frozen commands.
 fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
     if Ending::last(state).is_some_and(|ending| ending.cause.is_some()) {
@@ -64,11 +112,7 @@ fn wind_up(state: &Path, treatments: Treatments<'_>) -> Result {
         ));
     }
     if !offshoot_run::residence::is_last_root_here(state)? {
-        return Err(Error::failed(
-            "the run's last root wasn't started from this folder, so it can't be reached, and may still be running. Cancel \
-             it from the machine and the working directory where it was started, or through its service. If that \
-             machine is gone, resume the run here and then cancel it",
-        ));
+        return cancel_from_afar(state);
     }
     let has_finally =
         || Ok::<_, Error>(Record::require(state)?.sources.compile(&treatments.detached())?.finally.is_some());

@@ -147,8 +147,8 @@ fn a_local_folder_speaks_only_for_the_root_that_began_in_it() {
         let words = ["run", "p.flow", &place.gate("a"), "out=out", "--lease=2s", "--state", state];
         let root = Process(place.offshoot(&words).spawn().unwrap());
         place.await_starts("a", 1);
-        assert_contains(Service::stopped().command(&["cancel", state], 1).1, "may still be running");
         drop(root);
+        assert_contains(Service::stopped().command(&["cancel", state], 1).1, "hasn't answered");
         place.release("a");
         assert!(earlier.command(&["status", state], 0).0.starts_with("unknown"));
         earlier.command(&["resume", state], 0);

@@ -10,6 +10,9 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, RwLock};
 use std::thread;
 
+/// So that a root which is unsure of its run soon stops, where it would hold still.
+const IMPATIENT: &str = "--deadline=1s";
+
 /// Starts a root whose messages go to `said`.
 fn root(place: &Service, words: &[&str]) -> Process {
     Process(place.offshoot(words).stderr(File::create(place.path("said")).unwrap()).spawn().unwrap())
@@ -81,8 +84,8 @@ fn a_replaced_root_that_fails_before_it_knows_says_that_it_was_replaced() {
         let (old, new, state) = (Service::stopped(), Service::stopped(), "s3://test/unaware");
         // With this lease, its command ends long before its next look for a fence.
         let mut first = start_held(&old, state, "s3://test/unaware.out", &["--lease", "1h"]);
-        let mut second = root(&new, &["resume", state]);
-        old.await_starts("a", 2);
+        let mut second = root(&new, &["resume", state, "--events=events"]);
+        eventually("the take-over", || new.read("events").contains("root_started").then_some(()));
         second.0.kill().unwrap();
         old.write("a.fail", "");
         old.release("a");
@@ -120,7 +123,7 @@ fn a_root_that_cannot_reach_its_state_stops_but_one_that_was_only_paused_carries
     seaweed::with_bucket(|| {
         let (mut place, state) = (Service::stopped(), "s3://test/cut-off");
         let is_cut = reach_store_through_relay(&mut place);
-        let mut first = start_held(&place, state, "s3://test/cut-off.out", &["--lease", "3s"]);
+        let mut first = start_held(&place, state, "s3://test/cut-off.out", &["--lease", "3s", IMPATIENT]);
         signal(first.0.id(), "STOP");
         thread::sleep(std::time::Duration::from_secs(4));
         signal(first.0.id(), "CONT");
@@ -148,7 +151,8 @@ fn a_root_that_cannot_carry_on_after_an_outage_exits_by_itself() {
         let is_cut = reach_store_through_relay(&mut place);
         place.write("p.flow", &CLEANING.replacen("sh(", "stdin() | sh(", 1));
         place.write("a.hold", "");
-        let mut root = root(&place, &["run", "p.flow", &place.gate("a"), "out=out", "--lease=3s", "--state", state]);
+        let mut root =
+            root(&place, &["run", "p.flow", &place.gate("a"), "out=out", "--lease=3s", IMPATIENT, "--state", state]);
         place.await_starts("a", 1);
         *is_cut.write().unwrap() = true;
         assert_eq!(exit_code(&mut root), Some(1));
@@ -159,6 +163,66 @@ fn a_root_that_cannot_carry_on_after_an_outage_exits_by_itself() {
         assert_eq!((place.read("a.ticks"), &*place.read("a.cleaned")), (ticks, ""));
         place.release("a");
         place.command(&["resume", state, "--empty-stdin"], 0);
+    });
+}
+
+fn await_stillness(place: &Service) {
+    eventually("the root to hold still", || place.read("said").contains("so the run holds still").then_some(()));
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_run_that_reads_stdin_holds_still_in_an_outage_and_keeps_its_root() {
+    seaweed::with_bucket(|| {
+        let mut place = Service::stopped();
+        let is_cut = reach_store_through_relay(&mut place);
+        place.write("p.flow", &CLEANING.replacen("sh(", "stdin() | sh(", 1));
+        place.write("a.hold", "");
+        let words = ["run", "p.flow", &place.gate("a"), "out=out", "--lease=3s", "--events=events"];
+        let mut root = root(&place, &[&words[..], &["--state=s3://test/still"]].concat());
+        place.await_starts("a", 1);
+        *is_cut.write().unwrap() = true;
+        await_stillness(&place);
+        eventually("its command to be lost", || place.read("events").contains(r#""lost""#).then_some(()));
+        *is_cut.write().unwrap() = false;
+        place.release("a");
+        assert_eq!(exit_code(&mut root), Some(0), "{}", place.read("said"));
+        assert_eq!([place.read("out"), place.read("a.cleaned")], ["early\nlate\n", "succeeded\n"]);
+        assert_eq!(place.read("events").matches("root_started").count(), 1);
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_holds_still_can_be_stopped() {
+    seaweed::with_bucket(|| {
+        let mut place = Service::stopped();
+        let is_cut = reach_store_through_relay(&mut place);
+        let mut root = start_held(&place, "s3://test/still-stopped", "out", &["--lease=3s", "--deadline=1h"]);
+        *is_cut.write().unwrap() = true;
+        await_stillness(&place);
+        signal(root.0.id(), "TERM");
+        assert_eq!(exit_code(&mut root), Some(130), "{}", place.read("said"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_cancel_from_another_folder_reaches_the_root_but_leaves_a_services_run_alone() {
+    seaweed::with_bucket(|| {
+        let (place, other, state) = (Service::stopped(), Service::stopped(), "s3://test/from-afar");
+        let mut root = start_held(&place, state, "out", &[]);
+        other.command(&["cancel", state], 0);
+        assert_eq!((&*place.read("a.cleaned"), exit_code(&mut root)), ("cancelled\n", Some(130)));
+        place.release("a");
+        place.command(&["resume", state], 0);
+        assert_contains(other.command(&["cancel", state], 0).1, "nothing to cancel");
+
+        let service = Service::new(&["--state=s3://test/served-afar"]);
+        let id = service.submit_cleaning("a", &[]);
+        assert_contains(other.command(&["cancel", &format!("s3://test/served-afar/{id}")], 1).1, "submit --cancel");
+        service.release("a");
+        assert_eq!(service.expect(&id, "succeeded")["deaths"], 0);
     });
 }
 
@@ -176,7 +240,7 @@ fn a_plain_run_carries_on_with_its_secret_when_its_store_is_back() {
         place.write("p.flow", &CLEANING.replace("out: String", "out: String, word: Secret"));
         place.write("a.hold", "");
         let words = ["run", "p.flow", &place.gate("a"), "out=out", "word=env:WORD", "--lease=3s", "--events=events"];
-        let mut root = root(&place, &[&words[..], &["--state", state]].concat());
+        let mut root = root(&place, &[&words[..], &["--state", state, IMPATIENT]].concat());
         place.await_starts("a", 1);
         *is_cut.write().unwrap() = true;
         await_stop(&place);
@@ -206,7 +270,8 @@ fn a_plain_run_carries_on_printing_to_a_pipe_when_its_store_is_back() {
         place.environment.push((name, relay(&url, move |_, _| !*shared.read().unwrap())));
         place.write("p.flow", PROGRAM);
         place.write("a.hold", "");
-        let mut run = place.offshoot(&["run", "p.flow", &place.gate("a"), "--lease=3s", "--state=s3://test/piped"]);
+        let mut run =
+            place.offshoot(&["run", "p.flow", &place.gate("a"), "--lease=3s", IMPATIENT, "--state=s3://test/piped"]);
         let mut root =
             Process(run.stdout(Stdio::piped()).stderr(File::create(place.path("said")).unwrap()).spawn().unwrap());
         let (mut pipe, mut printed) = (io::BufReader::new(root.0.stdout.take().unwrap()), String::new());
@@ -229,7 +294,7 @@ fn a_plain_run_that_was_resumed_elsewhere_in_an_outage_is_not_taken_back() {
     seaweed::with_bucket(|| {
         let (mut place, other, state) = (Service::stopped(), Service::stopped(), "s3://test/gone-meanwhile");
         let is_cut = reach_store_through_relay(&mut place);
-        let mut first = start_held(&place, state, "s3://test/gone-meanwhile.out", &["--lease=3s"]);
+        let mut first = start_held(&place, state, "s3://test/gone-meanwhile.out", &["--lease=3s", IMPATIENT]);
         *is_cut.write().unwrap() = true;
         await_stop(&place);
         let mut second = root(&other, &["resume", state]);
@@ -266,7 +331,7 @@ fn a_service_resumes_a_run_after_an_outage_of_its_store_unless_somebody_else_has
         service.start(&["--state", "s3://test/outage"]);
         let [kept, taken] = ["kept", "taken"].map(|name| {
             let mut submission = service.submission(name);
-            submission["options"] = serde_json::json!({ "lease": "3s" });
+            submission["options"] = serde_json::json!({ "lease": "3s", "deadline": "1s" });
             service.write(&format!("{name}.hold"), "");
             let id = service.submit(&submission);
             service.await_starts(name, 1);

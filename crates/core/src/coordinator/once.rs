@@ -45,13 +45,30 @@ pub(super) struct OnceCommands {
     freezes: Vec<Freeze>,
     /// Claims that wait until it is known whether a command that was cut off will thaw.
     put_off: Vec<(Peer, u64)>,
+    /// The names for `--again` that cover any which this incarnation has let start.
+    spent_again: BTreeSet<String>,
+}
+
+fn covers(given: &str, name: &str) -> bool {
+    is_within(name, given) || is_within(given, name)
 }
 
 impl OnceCommands {
     pub fn new(checkpoints: &CheckpointStore) -> Self {
         let (started_before, started_here) = (checkpoints.new_claims(), checkpoints.new_claims());
-        let (unfinished, numbered, running, stopping, last_commit, freezes, put_off) = Default::default();
-        Self { started_before, unfinished, numbered, started_here, running, stopping, last_commit, freezes, put_off }
+        let (unfinished, numbered, running, stopping, last_commit, freezes, put_off, spent_again) = Default::default();
+        Self {
+            started_before,
+            unfinished,
+            numbered,
+            started_here,
+            running,
+            stopping,
+            last_commit,
+            freezes,
+            put_off,
+            spent_again,
+        }
     }
 
     /// The claims of all that have been let start.
@@ -155,6 +172,8 @@ impl Coordinator {
             let again = [shown.to_owned()].into_iter().chain(others.into_iter().cloned()).collect();
             return self.end_run(Outcome { again, ..Outcome::of(step, Status::Failed, &message) });
         }
+        let spent = Vec::from_iter(self.settings.again.iter().filter(|given| covers(given, name)).cloned());
+        self.once.spent_again.extend(spent);
         self.note_running(path.clone(), from.id);
         self.once.unfinished.insert(path.clone(), own_name.into());
         self.journal_durably(
@@ -166,7 +185,11 @@ impl Coordinator {
     }
 
     pub(super) fn is_allowed_again(&self, name: &str) -> bool {
-        self.settings.again.iter().any(|given| is_within(name, given) || is_within(given, name))
+        self.settings.again.iter().any(|given| covers(given, name))
+    }
+
+    pub fn unspent_again(&self) -> Vec<String> {
+        self.settings.again.iter().filter(|given| !self.once.spent_again.contains(*given)).cloned().collect()
     }
 
     /// The unfinished commands that would fail the run if they had to start again.

@@ -15,6 +15,7 @@ use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -40,6 +41,7 @@ const BEAT_PERIOD_MAX: Duration = Duration::from_secs(2);
 const BEAT_PERIOD_MIN: Duration = Duration::from_millis(20);
 
 type Ask = Arc<dyn Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync>;
+pub type Flag = Arc<AtomicBool>;
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -123,7 +125,8 @@ impl Control {
         ask: impl Fn(Request) -> oneshot::Receiver<Reply> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let (clients, ask) = (Arc::new(Semaphore::new(CLIENTS_MAX as usize)), Arc::new(ask) as Ask);
-        let (endpoint, accept) = open(Ipv4Addr::LOCALHOST.into(), false, clients.clone(), ask.clone()).await?;
+        let (endpoint, accept) =
+            open(Ipv4Addr::LOCALHOST.into(), false, clients.clone(), (ask.clone(), Flag::default())).await?;
         let (path, fresh) = (state.join(CONTROL), state.join("control.new"));
         let mut file =
             offshoot_os::private_file_options().read(true).write(true).create(true).truncate(true).open(&fresh)?;
@@ -134,8 +137,9 @@ impl Control {
         Ok(Self { path, _locked: file, clients, ask, accepting: vec![tokio::spawn(accept)] })
     }
 
-    pub async fn listen_for_other_machines(&mut self, address: IpAddr) -> io::Result<Endpoint> {
-        let (endpoint, accept) = open(address, true, self.clients.clone(), self.ask.clone()).await?;
+    /// While the root `holds_still` it gives them no sign of life, so that a replica which reaches the store replaces it.
+    pub async fn listen_for_other_machines(&mut self, address: IpAddr, holds_still: Flag) -> io::Result<Endpoint> {
+        let (endpoint, accept) = open(address, true, self.clients.clone(), (self.ask.clone(), holds_still)).await?;
         self.accepting.push(tokio::spawn(accept));
         Ok(endpoint)
     }
@@ -159,7 +163,7 @@ async fn open(
     address: IpAddr,
     is_encrypted: bool,
     places: Arc<Semaphore>,
-    ask: Ask,
+    root: (Ask, Flag),
 ) -> io::Result<(Endpoint, impl Future<Output = ()>)> {
     let (listener, mut random) = (TcpListener::bind((address, 0)).await?, [0; 32]);
     getrandom::fill(&mut random).map_err(io::Error::other)?;
@@ -171,7 +175,7 @@ async fn open(
                 continue;
             };
             let Ok(place) = places.clone().acquire_owned().await else { return };
-            tokio::spawn(answer(socket, (secret, is_encrypted), ask.clone(), place));
+            tokio::spawn(answer(socket, (secret, is_encrypted), root.clone(), place));
         }
     };
     let confinement = offshoot_storage::confinement::current().cloned();
@@ -181,7 +185,7 @@ async fn open(
 async fn answer(
     socket: tokio::net::TcpStream,
     (secret, is_encrypted): (blake3::Hash, bool),
-    ask: Ask,
+    (ask, holds_still): (Ask, Flag),
     place: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     let hear = async {
@@ -201,8 +205,11 @@ async fn answer(
     }
     let Some(request) = call.request else {
         drop(place);
-        return keep_beating(stream).await;
+        return keep_beating(stream, holds_still).await;
     };
+    if request == Request::Status && holds_still.load(Relaxed) {
+        return Ok(());
+    }
     let exchange = async {
         let reply = ask(request).await.map_err(io::Error::other)?;
         stream.write_all(&serde_json::to_vec(&crate::outward::masked(&reply).unwrap_or(reply))?).await?;
@@ -211,14 +218,15 @@ async fn answer(
     timeout(REPLY_WAIT_MAX, exchange).await?
 }
 
-async fn keep_beating(mut stream: Box<dyn Stream>) -> io::Result<()> {
+async fn keep_beating(mut stream: Box<dyn Stream>, holds_still: Flag) -> io::Result<()> {
     let (mut growth, mut has_grown) = (super::reporting::growth(), true);
-    loop {
+    while !holds_still.load(Relaxed) {
         stream.write_u8(has_grown.into()).await?;
         stream.flush().await?;
         tokio::time::sleep(BEAT_PERIOD_MIN).await;
         has_grown = timeout(BEAT_PERIOD_MAX, growth.changed()).await.is_ok();
     }
+    Ok(())
 }
 
 /// The endpoint's file, if a root holds it.

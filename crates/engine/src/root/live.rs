@@ -4,7 +4,7 @@ use super::checkpoints::Checkpoints;
 use super::events::{EventFile, Line, OwnTime, Totals};
 use super::interruption::{self, Interruption};
 use super::logs::{LogInput, LogWriter};
-use super::ownership::{Loss, Watch};
+use super::ownership::{Letterbox, Loss, Watch};
 use super::records::Records;
 use super::reporting::{self, Notice, Outbox, Report};
 use super::standing::{self, Standing};
@@ -16,7 +16,7 @@ use crate::leases::LeaseThread;
 use crate::masking::with_earlier_secrets;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
-use offshoot_core::{Engine, EngineId, Input, JournalOrder, MainEnding, Outcome, Run, Setup, Status};
+use offshoot_core::{Engine, Input, JournalOrder, MainEnding, Outcome, Run, Setup, Status};
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
@@ -33,8 +33,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
-/// Each incarnation of the root numbers its engines within a range of its own.
-const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
 /// How long a root that is to end waits for a pipe to take its last events.
 const LAST_EVENTS_WAIT: Duration = Duration::from_secs(5);
 
@@ -82,7 +80,7 @@ impl Live {
     pub fn start(root: &mut Root, launch: Launch, scratch: &Scratch) -> Result<(Self, Wiring), Refused> {
         let Launch { name, program, arguments, registry, base, mut settings, memory_bytes, seed, listen, .. } = launch;
         let (runtime, incarnation) = (&root.process.runtime().clone(), root.store.incarnation());
-        let id = EngineId::from(incarnation - 1) * ENGINES_PER_INCARNATION_MAX;
+        let id = super::root_id(incarnation);
         let folder = scratch.folder.join(format!("root-{incarnation}"));
         // The outer mark covers each engine's folder before that has its own.
         let marked = offshoot_filetree::mark_own(&scratch.folder).and_then(|()| offshoot_filetree::mark_own(&folder));
@@ -190,9 +188,12 @@ impl Live {
         let cache = open_cache(launch.cache, patron, &driver, root);
         driver.read_hits_with(cache.chunks());
         let images = super::images::ImageFinder::new(runtime, &settings, launch.ignores_images);
-        let ownership = Watch::new(root.store(), driver.clone(), settings.lease);
+        let letterbox = Letterbox::new(root, &launch.id, launch.is_served);
+        let ownership = Watch::new(root.store(), driver.clone(), letterbox, &settings);
         let state_url = root.place.to_string_lossy().into_owned();
-        let lookout = ownership.lookout(state_url, launch.bulletin.clone(), settings.lease);
+        let lookout = ownership.lookout(state_url, launch.bulletin.clone(), settings.lease, root.taken_at);
+        let has_commands = settings.single || offshoot_run::local_command(&program).is_some();
+        let replaceable = lookout.replaceable(root, &launch.id, has_commands);
         let setup = Setup {
             me,
             pid: std::process::id(),
@@ -233,7 +234,7 @@ impl Live {
                 machine,
             }),
         };
-        let mut core = Engine::root(setup, run, offshoot_os::now())?;
+        let mut core = Engine::root_as(setup, run, replaceable, offshoot_os::now())?;
         if may_be_resumed {
             core.allow_parking(launch.kept_turn.map(|turn| turn.comeback));
         }
@@ -289,7 +290,7 @@ impl Live {
         )
         .map_err(cannot("write in the state folder"))?;
         if root.store.can_be_taken_over() {
-            leases.runtime.spawn(ownership.clone().keep(runtime.clone(), core.leases(), lookout));
+            leases.runtime.spawn(ownership.clone().keep(runtime.clone(), core.leases(), runner.lease(), lookout));
         }
         mark_as_begun(root, has_finally || launch.is_served)?;
         // An heir names itself and then looks for a record, so one of the two sees the other.
@@ -301,7 +302,7 @@ impl Live {
         offshoot_run::residence::note_root(&root.place, &launch.id, root.store.incarnation(), launch.is_served)
             .map_err(cannot("write in the state folder"))?;
         if let Some((folder, state)) = launch.outbox.zip(reports_to.as_ref()) {
-            start_reporting(root, &folder, state, listen).map_err(cannot("start reporting"))?;
+            start_reporting(root, &folder, state, listen, &ownership).map_err(cannot("start reporting"))?;
         }
         root.events.add(Line::RootStarted { engine: id });
         let ports =
@@ -395,7 +396,7 @@ impl Live {
                 (None, None) => client.leave().await,
             }
         };
-        let awaits_store = may_return && loss == Some(Loss::OutOfTouch) && !root.reception.is_cancelled();
+        let awaits_store = may_return && loss == Some(Loss::OutOfTouch);
         let close_control = async |is_due: bool| {
             if is_due {
                 root.presence().control.close().await;
@@ -505,7 +506,12 @@ impl Live {
             outcome.message += &format!("\n`finally` did not finish: {}", Loss::OutOfTouch.outcome().message);
             outcome.is_finally_unfinished = true;
         }
-        if returns { Finish::Return { incarnation: root.store.incarnation() } } else { Finish::Ended(outcome) }
+        ownership.answer_cancel(loss.is_none().then_some(outcome.status));
+        if returns {
+            Finish::Return { incarnation: root.store.incarnation(), again: core.unspent_again() }
+        } else {
+            Finish::Ended(outcome)
+        }
     }
 }
 
@@ -558,9 +564,16 @@ impl Writers {
     }
 }
 
-fn start_reporting(root: &mut Root, folder: &Path, state: &str, listen: std::net::IpAddr) -> io::Result<()> {
+fn start_reporting(
+    root: &mut Root,
+    folder: &Path,
+    state: &str,
+    listen: std::net::IpAddr,
+    watch: &Watch,
+) -> io::Result<()> {
     let control = &mut root.presence.as_mut().expect("a root appears before it runs").control;
-    let endpoint = root.process.runtime().block_on(control.listen_for_other_machines(listen))?;
+    let endpoint =
+        root.process.runtime().block_on(control.listen_for_other_machines(listen, watch.holds_still.clone()))?;
     let work = reporting::start(Outbox::for_root(folder, state, root.store.incarnation())?, Notice::Live(endpoint));
     root.repeat(reporting::IDLE_PERIOD, || {
         reporting::catch_up();

@@ -25,7 +25,7 @@ use crate::process::Process;
 use control::Control;
 use events::{EventFile, Events, Line};
 use live::Live;
-use offshoot_core::{Outcome, Secrets, Settings, Status};
+use offshoot_core::{EngineId, Outcome, Secrets, Settings, Status};
 use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
@@ -45,6 +45,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const CORE_LEAD: Duration = Duration::from_secs(1);
+/// Each incarnation of the root numbers its engines within a range of its own.
+const ENGINES_PER_INCARNATION_MAX: EngineId = 1_000_000_000;
 
 /// A locked state folder, ready to run or resume its program.
 pub struct Root {
@@ -59,6 +61,8 @@ pub struct Root {
     events: Events,
     /// The journal of earlier incarnations.
     records: Option<Records>,
+    /// No later root can have fenced it before this.
+    taken_at: Duration,
 }
 
 /// Why a root didn't begin.
@@ -182,6 +186,8 @@ pub enum Finish {
     /// The root has stopped for an outage of its store, which is over. Nobody has taken the run, so a new process is to.
     Return {
         incarnation: u32,
+        /// What is left of its `--again`.
+        again: Vec<String>,
     },
 }
 
@@ -289,7 +295,7 @@ impl Successor {
             None => records.add(record),
             found => success = found,
         };
-        let started = Instant::now();
+        let (started, taken_at) = (Instant::now(), offshoot_os::now());
         let opened = match only_ends {
             true => Store::open_to_end(&state, observer, &is_our_term, take_record),
             false => Store::open_if(
@@ -340,6 +346,7 @@ impl Successor {
             store,
             events,
             records: Some(records),
+            taken_at,
         })
     }
 }
@@ -355,6 +362,7 @@ impl Root {
     ) -> Result<Self, Refused> {
         let ((process, reception), events) = (start_process(timeout)?, Events::default());
         let (encoded, base) = (record.encode()?, &record.working_directory);
+        let taken_at = offshoot_os::now();
         // The run's own clock hasn't started, so a silent store could hold it past its timeout.
         let store = within(timeout, || {
             let Some(term) = term.cloned() else {
@@ -378,7 +386,7 @@ impl Root {
             Ok(store)
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);
-        Ok(Self { presence: None, process, reception, place, state, store, events, records: None })
+        Ok(Self { presence: None, process, reception, place, state, store, events, records: None, taken_at })
     }
 
     /// Lets others find a new run, and cancel it. It must come before [`Root::run`].
@@ -424,6 +432,10 @@ impl Root {
         self.store.close();
         Ok(finish)
     }
+}
+
+fn root_id(incarnation: u32) -> EngineId {
+    EngineId::from(incarnation.saturating_sub(1)) * ENGINES_PER_INCARNATION_MAX
 }
 
 fn make_local_folder(state: &Path) -> Result<PathBuf, Error> {

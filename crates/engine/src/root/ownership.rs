@@ -1,23 +1,28 @@
-//! Stops a root whose run may be another's by now. Only a run with its state in object storage can be taken over.
+//! Drives a root's [`Hold`] on its run. Only a run with its state in object storage can be taken over.
 
+use super::control::Flag;
+use super::reception::Reception;
+use super::{Root, root_id};
 use crate::driver::Driver;
-use offshoot_core::{FailureKind, Input, Leases, Outcome, Status};
+use offshoot_commands::GuardLease;
+use offshoot_core::{FailureKind, Input, Leases, Outcome, Replaceable, Request, Settings, Status};
+use offshoot_custody::{Answer, Certainty, Hold, Word};
+use offshoot_run::cancels::{Cancel, CancelNote};
 use offshoot_run::pulses::{self, PULSE_LIFE, Pulse, Pulses, Silence};
-use offshoot_run::take_overs::Bulletin;
+use offshoot_run::take_overs;
 use offshoot_storage::{Ownership, Store};
 use offshoot_treatment::Fault;
+use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 
-/// No store could be relied on to answer within less.
-const LEASE_MIN: Duration = Duration::from_secs(1);
 /// How long a root that has failed anyway asks whether it was replaced.
 const LAST_PATIENCE: Duration = Duration::from_secs(1);
 const RETURN_LOOK_PERIOD: Duration = Duration::from_millis(500);
-/// A store that can be read, but takes no pulse in this many quarters of a lease, is as good as away.
-const PULSE_TRIES_MAX: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Loss {
@@ -46,13 +51,26 @@ pub struct Lookout {
     bulletin: Option<PathBuf>,
     /// If it has these, each lease of its own counts from one of them.
     pulses: Option<Pulses>,
-    /// Its first counts from here.
-    sure_at: Duration,
+    hold: Hold,
 }
 
 impl Lookout {
     pub fn machine(&self) -> Option<u64> {
         self.pulses.as_ref().map(|pulses| pulses.machine)
+    }
+
+    /// Call it before this root is noted in its local folder. It has that folder's lock, so the last one there has exited.
+    pub fn replaceable(&self, root: &Root, run_id: &str, has_commands: bool) -> Option<Replaceable> {
+        root.store.can_be_taken_over().then(|| Replaceable {
+            held_until: self.hold.until(),
+            has_commands,
+            dead_root: offshoot_run::residence::last_incarnation(&root.state, run_id).map(root_id),
+        })
+    }
+
+    fn word(&self) -> Word {
+        let word = |bulletin| take_overs::word(bulletin, &self.state, self.machine(), &self.hold);
+        self.bulletin.as_deref().map_or(Word::Nothing, word)
     }
 }
 
@@ -60,30 +78,76 @@ fn prefix_of(state: &str) -> &str {
     state.rsplit_once('/').unwrap_or_default().0
 }
 
+/// Takes cancels from other folders and machines.
+pub struct Letterbox {
+    note: Option<CancelNote>,
+    reception: Reception,
+    is_served: bool,
+    /// It is locked while it answers.
+    answer: Mutex<Option<Cancel>>,
+}
+
+impl Letterbox {
+    pub fn new(root: &Root, run_id: &str, is_served: bool) -> Self {
+        let note = CancelNote::of(&root.place, run_id, root.store.incarnation());
+        Self { note, reception: root.reception.clone(), is_served, answer: Mutex::default() }
+    }
+
+    fn look(&self, patience: Duration) {
+        let Some(note) = &self.note else { return };
+        let Some(mut answer) = self.answer.try_lock().filter(|answer| answer.is_none()) else { return };
+        if note.read(patience) == Some(Cancel::Asked) {
+            if !self.is_served {
+                drop(self.reception.ask(Request::Cancel));
+            }
+            note.answer(*answer.insert(if self.is_served { Cancel::Refused } else { Cancel::Heard }));
+        }
+    }
+
+    fn close(&self, status: Status) {
+        let is_heard = || self.reception.is_cancelled() && *self.answer.lock() == Some(Cancel::Heard);
+        self.note.iter().filter(|_| is_heard()).for_each(|note| note.answer(Cancel::Ended(status)));
+    }
+}
+
 #[derive(Clone)]
 pub struct Watch {
     store: Arc<Store>,
     driver: Driver,
+    letterbox: Arc<Letterbox>,
     lease: Duration,
+    /// How long it holds still, at most.
+    deadline: Duration,
     loss: Arc<OnceLock<Loss>>,
+    pub holds_still: Flag,
 }
 
 impl Watch {
-    pub fn new(store: Arc<Store>, driver: Driver, lease: Duration) -> Self {
-        Self { store, driver, lease: lease.max(LEASE_MIN), loss: Arc::default() }
+    pub fn new(store: Arc<Store>, driver: Driver, letterbox: Letterbox, settings: &Settings) -> Self {
+        let (lease, deadline) = (Hold::new(settings.lease, Duration::ZERO).lease(), settings.policy.deadline);
+        Self {
+            store,
+            driver,
+            letterbox: letterbox.into(),
+            lease,
+            deadline,
+            loss: Arc::default(),
+            holds_still: Flag::default(),
+        }
     }
 
     /// Call it before the core journals anything. It blocks if the machine's last pulse is old.
-    pub fn lookout(&self, state: String, bulletin: Option<PathBuf>, lease: Duration) -> Lookout {
-        let may_use_pulses = (LEASE_MIN..=PULSE_LIFE).contains(&lease);
+    /// The root began to take the run at `taken_at`.
+    pub fn lookout(&self, state: String, bulletin: Option<PathBuf>, lease: Duration, taken_at: Duration) -> Lookout {
+        let may_use_pulses = lease == self.lease && lease <= PULSE_LIFE;
         let pulses = bulletin.as_ref().filter(|_| may_use_pulses).and_then(|it| Pulses::open(prefix_of(&state), it));
-        let pulse = pulses.as_ref().and_then(|pulses| self.recent_pulse(pulses));
-        let sure_at = pulse.map_or_else(offshoot_os::now, |pulse| pulse.time);
-        Lookout { state, bulletin, pulses: pulse.and(pulses), sure_at }
+        let pulse = pulses.as_ref().and_then(|pulses| self.recent_pulse(pulses, self.lease / 4));
+        let hold = Hold::new(lease, pulse.map_or(taken_at, |pulse| pulse.time.min(taken_at)));
+        Lookout { state, bulletin, pulses: pulse.and(pulses), hold }
     }
 
-    fn recent_pulse(&self, pulses: &Pulses) -> Option<Pulse> {
-        pulses.recent(self.lease / 8, self.lease / 4)
+    fn recent_pulse(&self, pulses: &Pulses, patience: Duration) -> Option<Pulse> {
+        pulses.recent(self.lease / 8, patience)
     }
 
     /// For a successor. Its core waits for less than a lease if the store bears the silence out.
@@ -93,71 +157,93 @@ impl Watch {
             .spawn_blocking(move || driver.hand_in(pulses::confirm(prefix_of(&state), &silence).map(Input::LastPulse)));
     }
 
-    /// Returns when the core has ended. It makes sure four times in a lease, and the rest of one is for the answer. The
-    /// store is asked only if the bulletin doesn't vouch for the run, and on a thread of the core's `runtime`.
-    ///
-    /// A successor waits for one lease, so no engine is granted more than that from when this was last sure. It must
-    /// therefore never wait for the core.
-    pub async fn keep(self, runtime: Handle, leases: Leases, lookout: Lookout) {
-        let machine = lookout.machine();
-        let Lookout { state, bulletin, pulses, mut sure_at } = lookout;
-        // Nothing says how long ago this root took the run, so the first answer is the store's.
-        let (mut has_asked, period) = (false, self.lease / 4);
+    /// Returns when the core has ended. It must never wait for that, nor for the store, so both are left to threads of the
+    /// core's `runtime`.
+    pub async fn keep(self, runtime: Handle, leases: Leases, guard: GuardLease, mut lookout: Lookout) {
+        let ((answered, mut answers), mut has_warned) = (mpsc::unbounded_channel(), false);
         loop {
-            let renewals = leases.hold_run_until(offshoot_os::now(), sure_at.saturating_add(self.lease));
-            self.driver.renewer().renew(|_, _| renewals);
-            tokio::time::sleep((sure_at + period).saturating_sub(offshoot_os::now())).await;
+            let pause = lookout.hold.next_look().saturating_sub(offshoot_os::now());
+            let (answer, held_until) = (tokio::time::timeout(pause, answers.recv()).await, lookout.hold.until());
             if self.driver.has_ended() {
                 return;
             }
-            let bulletin = bulletin.as_deref().filter(|_| has_asked).and_then(Bulletin::read);
-            if let Some(time) = bulletin.and_then(|it| it.vouches(&state, machine, sure_at, offshoot_os::now())) {
-                sure_at = time;
-                continue;
+            if let Ok(Some(answer)) = answer {
+                lookout.hold.on_answer(offshoot_os::now(), answer);
+            } else if lookout.hold.look(offshoot_os::now(), lookout.word()) {
+                let (watch, pulses, answered) = (self.clone(), lookout.pulses.clone(), answered.clone());
+                runtime.spawn_blocking(move || watch.ask(pulses.as_ref(), |answer| _ = answered.send(answer)));
             }
-            let (watch, pulses) = (self.clone(), pulses.clone());
-            let Ok(Some(time)) = runtime.spawn_blocking(move || watch.make_sure(pulses.as_ref())).await else { return };
-            (sure_at, has_asked) = (sure_at.max(time), true);
+            let (hold, now) = (&lookout.hold, offshoot_os::now());
+            let is_impatient = || self.letterbox.reception.is_cancelled() || offshoot_s3::limits::is_ending();
+            self.holds_still.store(hold.time_unsure().is_some(), Relaxed);
+            let loss = match (hold.certainty(now), hold.time_unsure()) {
+                (Certainty::Lost, _) => Some(Loss::Replaced),
+                (Certainty::Unsure, Some(time)) if time >= self.deadline || is_impatient() => Some(Loss::OutOfTouch),
+                (Certainty::Unsure, Some(_)) if !std::mem::replace(&mut has_warned, true) => {
+                    let news = "the run's state is out of reach, so the run holds still until the store is back";
+                    runtime.spawn_blocking(move || crate::warn(news));
+                    None
+                }
+                _ => None,
+            };
+            if let Some(loss) = loss {
+                return self.stop(loss);
+            }
+            if hold.until() > held_until {
+                let (was_unsure, renewals) = (leases.is_unsure(now), leases.hold_run_until(now, hold.until()));
+                // The renewer does nothing before the core runs.
+                renewals.until.into_iter().for_each(|until| guard.extend(until));
+                self.driver.renewer().renew(|_, _| renewals);
+                if was_unsure {
+                    let driver = self.driver.clone();
+                    runtime.spawn_blocking(move || driver.hand_in([Input::Tick]));
+                }
+            }
         }
     }
 
-    /// As [`Self::confirm`]. Gives a time, which is that of a pulse if it has any, after which the run was still this root's.
-    fn make_sure(&self, pulses: Option<&Pulses>) -> Option<Duration> {
-        let period = self.lease / 4;
-        for _ in 0..PULSE_TRIES_MAX {
-            let began = offshoot_os::now();
-            let time = pulses.map_or(Some(began), |pulses| Some(self.recent_pulse(pulses)?.time));
-            let asked_at = offshoot_os::now();
-            let patience = period * 3 - period.min(asked_at - began);
-            if !self.act_on(self.store.ownership(patience)) {
-                return None;
+    /// It gives no answer after a lease. The time of one is that of a pulse, if it has any.
+    fn ask(&self, pulses: Option<&Pulses>, answer: impl FnOnce(Answer)) {
+        let began = offshoot_os::now();
+        let time = pulses.map_or(Some(began), |pulses| Some(self.recent_pulse(pulses, self.lease / 2)?.time));
+        let time_left = || self.lease.saturating_sub(offshoot_os::now() - began);
+        match self.store.ownership(time_left()) {
+            Ownership::Ours => {
+                time.map(Answer::OursAfter).map(answer);
+                self.letterbox.look(self.lease);
             }
-            match time {
-                // The answer may then rest on a save that began before the question.
-                Some(_) if offshoot_os::now() - asked_at >= patience * 9 / 10 => return Some(Duration::ZERO),
-                Some(time) => return Some(time),
-                None => std::thread::sleep((began + period).saturating_sub(offshoot_os::now())),
-            }
+            Ownership::Replaced | Ownership::Doubled => answer(Answer::Fenced),
+            Ownership::Unknown => {}
         }
-        self.act_on(Ownership::Unknown);
-        None
     }
 
     /// Whether the run is still this root's. If not, its core is stopped where it stands, and starts nothing more.
     pub fn confirm(&self) -> bool {
-        self.act_on(self.store.ownership(self.lease * 3 / 4))
+        while !self.driver.has_ended() {
+            let loss = match self.store.ownership(self.lease) {
+                Ownership::Ours => return true,
+                Ownership::Replaced => Loss::Replaced,
+                Ownership::Doubled => Loss::Doubled,
+                Ownership::Unknown if offshoot_s3::limits::is_ending() => Loss::OutOfTouch,
+                Ownership::Unknown => {
+                    std::thread::sleep(RETURN_LOOK_PERIOD);
+                    continue;
+                }
+            };
+            self.stop(loss);
+            break;
+        }
+        false
     }
 
-    fn act_on(&self, ownership: Ownership) -> bool {
-        let loss = match ownership {
-            Ownership::Ours => return true,
-            Ownership::Replaced => Loss::Replaced,
-            Ownership::Doubled => Loss::Doubled,
-            Ownership::Unknown => Loss::OutOfTouch,
-        };
+    fn stop(&self, loss: Loss) {
         self.loss.get_or_init(|| loss);
         self.driver.abandon(None);
-        false
+    }
+
+    /// For a root that has done all that it will. It has no status to give if it has lost the run.
+    pub fn answer_cancel(&self, status: Option<Status>) {
+        status.into_iter().for_each(|status| self.letterbox.close(status));
     }
 
     /// `own` is how the core ended, if it did so by itself. A root that was replaced may fail in any way before it
@@ -180,7 +266,11 @@ impl Watch {
     /// For a root that has stopped, since it was out of touch. It waits for as long as the store's trouble may pass, or until
     /// `gives_up`. Gives the loss that stands, or none if the run is still this root's.
     pub fn await_store(&self, state: &Path, gives_up: impl Fn() -> bool) -> Option<Loss> {
-        crate::warn("the run's state is out of reach, so the run has stopped. It carries on when the store is back");
+        if !gives_up() {
+            crate::warn(
+                "the run's state is out of reach, so the run has stopped. It carries on when the store is back",
+            );
+        }
         while !gives_up() {
             match offshoot_storage::has_record(state).map(|_| self.store.ownership(self.lease)) {
                 Ok(Ownership::Ours) => return None,

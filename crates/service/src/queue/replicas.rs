@@ -10,7 +10,6 @@ use offshoot_custody::{SILENCE_MAX, Witness};
 use offshoot_orchestrator::Releases;
 use offshoot_run::pulses;
 use offshoot_run::take_overs::Lookout;
-use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -67,7 +66,11 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
     let heart = beat(queue, Heart::default()).await?;
     let (news_of_store, store_answered_at) = watch::channel(Instant::now());
     let lookout = Lookout::new(queue.options.shared_state().unwrap_or_default(), bulletin_path(queue));
-    tokio::spawn(keep_probing_store(lookout, news_of_store));
+    // The probe of the store is a look for take-overs, which spares each root its own.
+    let on_answer =
+        move |answer: offshoot_s3::Result<_>| _ = answer.map(|_| news_of_store.send_replace(Instant::now()));
+    let queue_lives = Arc::downgrade(queue);
+    lookout.start(move || queue_lives.strong_count() > 0, on_answer).map_err(crate::Error::cannot("start a thread"))?;
     tokio::spawn(keep_beating(queue.clone(), heart, store_answered_at));
     tokio::spawn(super::opening::keep_proving_key(queue.clone()));
     tokio::spawn(keep_reviewing_claims(queue.clone()));
@@ -131,18 +134,6 @@ async fn keep_beating(queue: Arc<Queue>, mut heart: Heart, mut store_answered_at
 
 pub fn bulletin_path(queue: &Queue) -> PathBuf {
     queue.options.data.join("take-overs.json")
-}
-
-/// The probe is a look for take-overs, which spares each root its own.
-async fn keep_probing_store(lookout: Lookout, answered_at: watch::Sender<Instant>) {
-    let lookout = Arc::new(Mutex::new(lookout));
-    loop {
-        let lookout = lookout.clone();
-        if let Ok(true) = blocking(move || Ok(lookout.lock().look().is_ok())).await {
-            answered_at.send_replace(Instant::now());
-        }
-        sleep(STORE_PROBE_PERIOD).await;
-    }
 }
 
 /// So that a new root can be told for how long the last one's machine has been silent.

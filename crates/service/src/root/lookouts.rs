@@ -1,6 +1,6 @@
 //! A host looks for take-overs on behalf of its roots, as a replica does. That also shows whether it reaches their store.
 
-use crate::{Error, Result, blocking};
+use crate::{Error, Result};
 use offshoot_run::take_overs::Lookout;
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// A host starts no root while it has had no answer for this long.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(5);
 
@@ -29,7 +28,7 @@ impl Lookouts {
     pub async fn join(&self, prefix: &str, folder: &Path) -> Result<Arc<Watch>> {
         let watch = {
             let mut watches = self.0.lock();
-            let watch = watches.get(prefix).and_then(Weak::upgrade).unwrap_or_else(|| Watch::start(prefix, folder));
+            let watch = watches.get(prefix).and_then(Weak::upgrade).map_or_else(|| Watch::start(prefix, folder), Ok)?;
             watches.retain(|_, watch| watch.strong_count() > 0);
             watches.insert(prefix.into(), Arc::downgrade(&watch));
             watch
@@ -47,23 +46,17 @@ impl Lookouts {
 const NO_ANSWER: &str = "it doesn't answer";
 
 impl Watch {
-    fn start(prefix: &str, folder: &Path) -> Arc<Self> {
+    fn start(prefix: &str, folder: &Path) -> Result<Arc<Self>> {
         let bulletin = folder.join(format!("take-overs-{}.json", &blake3::hash(prefix.as_bytes()).to_hex()[..16]));
         let (answers, answer) = watch::channel(Err(NO_ANSWER.into()));
-        tokio::spawn(keep_looking(Lookout::new(prefix, bulletin.clone()), answers));
-        Arc::new(Self { bulletin, answer })
-    }
-}
-
-async fn keep_looking(lookout: Lookout, answers: watch::Sender<Result<Instant, String>>) {
-    let lookout = Arc::new(Mutex::new(lookout));
-    while !answers.is_closed() {
-        let lookout = lookout.clone();
-        let look = move || {
-            let written = lookout.lock().look().map_err(|error| Error::Unavailable(error.to_string()))?;
-            written.map_err(Error::cannot("note what it has"))
+        let listeners = answers.clone();
+        let on_answer = move |answer: offshoot_s3::Result<std::io::Result<()>>| {
+            let written = answer.map_err(|error| Error::Unavailable(error.to_string()));
+            let written = written.and_then(|written| written.map_err(Error::cannot("note what it has")));
+            _ = answers.send(written.map(|()| Instant::now()).map_err(|error| error.to_string()));
         };
-        _ = answers.send(blocking(look).await.map(|()| Instant::now()).map_err(|error| error.to_string()));
-        sleep(LOOK_PERIOD).await;
+        let started = Lookout::new(prefix, bulletin.clone()).start(move || !listeners.is_closed(), on_answer);
+        started.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        Ok(Arc::new(Self { bulletin, answer }))
     }
 }

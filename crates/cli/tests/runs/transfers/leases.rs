@@ -9,8 +9,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-/// A root asks this often in a lease before it gives up.
+/// A root asks this often before its lease is over.
 const QUESTIONS: usize = 3;
+/// A request is sent this often before it is given up.
+const SILENCES_MAX: usize = 4;
 
 /// Once it is set, the store does what a root asks, but keeps some of its answers.
 struct Deafness {
@@ -18,11 +20,12 @@ struct Deafness {
     keeps: fn(&str, &str) -> bool,
     is_set: AtomicBool,
     kept: AtomicUsize,
+    drops_puts: AtomicBool,
 }
 
 impl Deafness {
     fn new(keeps: fn(&str, &str) -> bool) -> Arc<Self> {
-        Arc::new(Self { keeps, is_set: false.into(), kept: 0.into() })
+        Arc::new(Self { keeps, is_set: false.into(), kept: 0.into(), drops_puts: false.into() })
     }
 
     fn start_root(self: &Arc<Self>, folder: &Folder, bucket: &Arc<Mutex<Bucket>>, options: &str) -> Child {
@@ -31,7 +34,10 @@ impl Deafness {
             if !request.contains("\nhost: ") {
                 return Ok(());
             }
-            let (status, body) = bucket.lock().unwrap().answer(request, body);
+            let (status, body) = match &mut *bucket.lock().unwrap() {
+                _ if deafness.drops_puts.load(SeqCst) && request.starts_with("PUT") => ("200 OK".into(), Vec::new()),
+                bucket => bucket.answer(request, body),
+            };
             if deafness.is_set.load(SeqCst) && request.contains("/state/record/") && (deafness.keeps)(request, &status)
             {
                 deafness.kept.fetch_add(1, SeqCst);
@@ -99,6 +105,43 @@ fn a_fence_is_found_behind_a_save_that_has_had_no_answer() {
     assert_eq!(folder.tally("start"), 2);
 }
 
+#[test]
+fn it_is_also_found_if_that_save_has_been_removed() {
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|request, _| request.starts_with("PUT"));
+    folder.write("p.flow", format!("treatment main() {{ {ALONE}\nsh(\"hold save; echo saved\") | stdout() }}"));
+    let mut first = deafness.start_root(&folder, &bucket, "--lease 4s");
+    wait_until("the commands run", || folder.tally("work") == 1 && folder.tally("save") == 1);
+    deafness.is_set.store(true, SeqCst);
+    folder.release("save");
+    deafness.await_kept(1);
+    {
+        // As a successor leaves it. The root's second try can't put the save back.
+        let mut bucket = bucket.lock().unwrap();
+        let save = bucket.records().pop().unwrap();
+        let (series, number) = save.rsplit_once('/').unwrap();
+        bucket.objects.remove(&save);
+        bucket.objects.insert(format!("{series}/{:020}", number.parse::<u64>().unwrap() + 1), b"a fence".into());
+        deafness.drops_puts.store(true, SeqCst);
+    }
+    wait_until("the root has ended", || first.try_wait().unwrap().is_some());
+    assert!(deafness.kept.load(SeqCst) < SILENCES_MAX, "it ended only when the save gave up");
+}
+
+#[test]
+fn a_roots_own_command_is_gone_before_a_successor_starts_it_again() {
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|request, _| request.starts_with("GET"));
+    folder.write("p.flow", format!("treatment main() {{ {} }}", ALONE.replace(" on engine()", "")));
+    let mut first = deafness.start_root(&folder, &bucket, "--lease 8s");
+    wait_until("the command runs", || folder.tally("work") == 1);
+    deafness.is_set.store(true, SeqCst);
+    deafness.await_kept(1);
+    assert_exits(&mut successor(&folder, &bucket), 0);
+    first.kill().and_then(|()| first.wait()).unwrap();
+    assert_eq!(folder.tally("start"), 2);
+}
+
 fn engine_pid(folder: &Folder) -> u32 {
     let pid = || {
         let text = folder.text("events");
@@ -122,13 +165,14 @@ fn a_save_that_ends_while_questions_go_unanswered_renews_no_lease() {
             sh("tally late", after: [sh("hold gate")]) on engine()
         }"#,
     );
-    let mut root = deafness.start_root(&folder, &bucket, &format!("--lease {LEASE:?} --attempts 1000"));
+    let mut root = deafness.start_root(&folder, &bucket, &format!("--lease {LEASE:?}"));
     wait_until("the run has begun", || folder.tally("gate") == 1);
     deafness.is_set.store(true, SeqCst);
     // By then its last lease is over. Any renewal would come in the next.
     std::thread::sleep(LEASE);
     folder.release("gate");
     std::thread::sleep(LEASE);
+    assert_eq!(root.try_wait().unwrap(), None);
     root.kill().and_then(|()| root.wait()).unwrap();
     assert_eq!(folder.tally("late"), 0);
 }

@@ -104,7 +104,7 @@ impl Bucket {
         ("200 OK".into(), format!("<DeleteResult>{removed}</DeleteResult>").into())
     }
 
-    fn records(&self) -> Vec<String> {
+    pub fn records(&self) -> Vec<String> {
         self.objects.keys().filter(|key| key.contains("/record/")).cloned().collect()
     }
 }
