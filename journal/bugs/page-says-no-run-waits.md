@@ -1,9 +1,13 @@
 # page-says-no-run-waits
 
-Status: open
+Status: fixed
 Class: A
 Group: 14
-Summary: Hosts says "No run waits." while the orchestrator is away, and of a run that waits for an approval inside a pool.
 
 - **Found by** a model, on 0.5.0.
-- **Test.** `checks/open-bugs/tests/page-says-no-run-waits`, which is expected to fail. It reads the API's `waiting`, so a fix in the page alone needs another test.
+- **How it showed.** Hosts said "No run waits." while the orchestrator was away, and of a run that waited for an approval inside a pool.
+- **Cause.** Of running runs, the list had only what the orchestrator told, and took silence for none.
+- **Fix.** It reads the open approvals of running runs, and lists a run as "not known" if the orchestrator or its state doesn't answer.
+- **Cost.** Each look at Hosts reads the approvals of every running run whose program has the word `approval`.
+- **Left.** [`silent-host-leaves-no-trace`](silent-host-leaves-no-trace.md) and [`wait-reason-outlives-orchestrator`](wait-reason-outlives-orchestrator.md).
+- **Tests.** The last two of `crates/cli/tests/service/recorded.rs`.

@@ -319,7 +319,10 @@ pub struct Run {
     pub queued_at: f64,
     /// When it last left the queue.
     pub started_at: Option<f64>,
+    /// When the service learnt that it had ended. It is kept from then.
     pub finished_at: Option<f64>,
+    /// When it ended, which is earlier if the service was away.
+    pub ended_at: Option<f64>,
     /// How many of its roots have died since it last left the queue.
     pub deaths: u32,
     /// Its state folder on the service's machine, or its `s3://` URL.

@@ -62,6 +62,7 @@ fn describe(state: &Path, folder: &RunFolder) -> Run {
         queued_at: started_at,
         started_at: Some(started_at),
         finished_at: ending.as_ref().map(|ending| ending.time),
+        ended_at: ending.as_ref().map(|ending| ending.time),
         message: ending.map(|ending| ending.outcome.message),
         state: state.to_string_lossy().into(),
         ..Run::default()

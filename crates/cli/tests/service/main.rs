@@ -36,6 +36,7 @@ mod policy;
 mod printing;
 #[cfg(target_os = "linux")]
 mod quiet;
+mod recorded;
 mod relay;
 mod released;
 mod repeats;

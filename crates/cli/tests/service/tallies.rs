@@ -164,37 +164,48 @@ fn history_and_usage_move_with_their_queue() {
 
 #[test]
 fn a_history_has_one_teams_runs_of_one_name_and_the_tests_that_differ_on_one_commit() {
-    const TESTS: &str = r#"treatment main(failing: String) {
+    const TESTS: &str = r#"treatment main(failing: String, fluke: String) {
         let unit = sh('''
             for test in a b; do
-                echo "<testcase name='$test'>$([ $test != "$FAILING" ] || echo '<failure/>')</testcase>"
+                echo "<testcase name='$test'>$([ $test != "$FAILING$(cat "$FLUKE")" ] || echo '<failure/>')</testcase>"
             done | (echo '<testsuite>'; cat; echo '</testsuite>') > r.xml
-        ''', env: { FAILING: failing }, reports: ["r.xml"])
+        ''', env: { FAILING: failing, FLUKE: fluke }, reports: ["r.xml"])
     }"#;
     let mut service = Service::stopped();
     service.write(".offshoot/service/token", "the-token-of-ana ana\nthe-token-of-bob bob");
     service.start(&[]);
-    let runs = [("ana", "1", "a"), ("ana", "1", ""), ("ana", "2", "b"), ("bob", "2", ""), ("ana", "3", "")];
-    let ids = runs.map(|(who, commit, failing)| {
-        let (parameters, labels) = (json!({ "failing": failing }), json!({ "commit": commit }));
+    // Only the first two are alike in their team, commit and parameters.
+    let runs = [
+        ("ana", "1", "", "a"),
+        ("ana", "1", "", ""),
+        ("ana", "2", "", "b"),
+        ("bob", "2", "", ""),
+        ("ana", "3", "", ""),
+        ("ana", "3", "b", ""),
+    ];
+    let ids = runs.map(|(who, commit, failing, fluke)| {
+        service.write("fluke", fluke);
+        let parameters = json!({ "failing": failing, "fluke": service.path("fluke") });
+        let labels = json!({ "commit": commit });
         let submission = json!({ "program": "p", "files": { "p": TESTS }, "parameters": parameters, "labels": labels });
         let request = service.anonymous(Method::POST, "/v1/runs").bearer_auth(format!("the-token-of-{who}"));
-        answer(request.json(&submission), 201)["id"].clone()
+        let id = answer(request.json(&submission), 201)["id"].clone();
+        service.expect(id.as_str().unwrap(), "succeeded");
+        id
     });
-    let is_whole = |history: &Value| (0..4).all(|at| history["runs"][at]["steps"]["unit/sh"]["attempts"] == 1);
+    let is_whole = |history: &Value| (0..5).all(|at| history["runs"][at]["steps"]["unit/sh"]["attempts"] == 1);
     let history = eventually("the runs", || Some(service.get("/v1/history?pipeline=p")).filter(is_whole));
     let listed =
         |history: &Value| Vec::from_iter(history["runs"].as_array().unwrap().iter().map(|run| run["id"].clone()));
-    assert_eq!(listed(&history), [4, 2, 1, 0].map(|at| ids[at].clone()));
+    assert_eq!(listed(&history), [5, 4, 2, 1, 0].map(|at| ids[at].clone()));
     let flaky =
         json!({ "name": "a", "command": "unit/sh", "commit": "1", "failed_in": [ids[0]], "passed_in": [ids[1]] });
     assert_eq!(history["flaky_tests"], json!([flaky]));
 
-    let next = &service.get("/v1/history?pipeline=p&limit=3")["next"];
-    let rest = service.get(&format!("/v1/history?pipeline=p&limit=3&before={next}"));
+    let next = &service.get("/v1/history?pipeline=p&limit=4")["next"];
+    let rest = service.get(&format!("/v1/history?pipeline=p&limit=4&before={next}"));
     assert_eq!((listed(&rest), &rest["next"]), (vec![ids[0].clone()], &Value::Null));
     answer(service.request(Method::GET, "/v1/history?pipeline=p&limit=0"), 422);
-    service.expect(ids[3].as_str().unwrap(), "succeeded");
 }
 
 #[test]

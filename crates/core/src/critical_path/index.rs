@@ -100,7 +100,7 @@ impl<'a> Index<'a> {
     fn floor_of(&self, at: usize) -> f64 {
         let attempt = &self.attempts[at];
         let is_fed = self.feeder(at, attempt.fed).is_some();
-        let own = attempt.end - if is_fed { attempt.fed } else { attempt.start };
+        let own = attempt.end - if is_fed { attempt.busy } else { attempt.start };
         let highest = |it: &Dependency, by: f64| self.ended_in(at, it, by).last().map_or(0.0, |(_, floor)| *floor);
         let through = |it: &Dependency| match it.what {
             Awaited::Place => own,

@@ -443,6 +443,7 @@ impl Execution {
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
         self.count_work(id, false);
         let is_outgrown = matches!(outcome, CommandOutcome::OverMemory(_)) && outgrowing::has_larger_size(self, id);
+        let worked_micros = Some(self.nodes[id].worked.as_micros() as u64);
         let (predates_blocks, run) = (self.predates_blocks(id), self.command(id));
         let reason = match outcome {
             CommandOutcome::TimedOut(_) => Some(TIMED_OUT.into()),
@@ -477,7 +478,8 @@ impl Execution {
                 run.memento.take().filter(|_| is_success && run.statuses.iter().all(|it| *it == Value::Int(0)));
             let (provenance, usage) = (run.provenance, Box::new(run.usage));
             let (tests, input_micros) = (run.findings.tests.clone(), run.hunger.input_micros());
-            let findings = Findings { failed_step: run.failed_step().cloned(), tests, input_micros }.into();
+            let findings =
+                Findings { failed_step: run.failed_step().cloned(), tests, input_micros, worked_micros }.into();
             let memento = memento.filter(|_| !predates_blocks);
             let (id, finished) = (run.id, memento.and_then(|memento| self.remember(id, *memento, provenance)));
             self.outbox.tell_root(ToRoot::CommandFinished {

@@ -10,6 +10,8 @@ pub struct Findings<Step = usize> {
     pub tests: Option<Tests>,
     /// How long after its start it last had to wait for input. Only its engine knows that.
     pub input_micros: u64,
+    /// Its time without its waits for input or for a reader. A lost engine never tells.
+    pub worked_micros: Option<u64>,
 }
 
 /// What a command's `reports` say.

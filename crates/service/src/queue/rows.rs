@@ -155,6 +155,10 @@ pub struct Owner {
 }
 
 fn read(record: &Record) -> Result<Row> {
+    let (started_at, finished_at): (Option<f64>, Option<f64>) = (record.get("started_at")?, record.get("finished_at")?);
+    let known_ending: Option<f64> = record.get("known_ending")?;
+    // One from before its last start is an earlier root's.
+    let own_ending = known_ending.filter(|&ending| started_at.is_some_and(|start| start <= ending));
     let run = Run {
         id: record.get("id")?,
         name: record.get("name")?,
@@ -173,8 +177,9 @@ fn read(record: &Record) -> Result<Row> {
         cancelling: record.flag("cancelling"),
         submitted_at: record.get("submitted_at")?,
         queued_at: record.get("queued_at")?,
-        started_at: record.get("started_at")?,
-        finished_at: record.get("finished_at")?,
+        started_at,
+        finished_at,
+        ended_at: finished_at.map(|noted| own_ending.map_or(noted, |ending| ending.min(noted))),
         deaths: record.get("deaths")?,
         state: record.get::<Option<String>>("state_url")?.unwrap_or_default(),
     };
@@ -198,7 +203,7 @@ fn read(record: &Record) -> Result<Row> {
         has_waited: record.flag("has_waited"),
         has_run: record.flag("has_run"),
         outputs: record.get("outputs")?,
-        known_ending: record.get("known_ending")?,
+        known_ending,
         turn: super::lines::Turn::read(record)?,
     })
 }

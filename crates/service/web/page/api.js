@@ -8,7 +8,7 @@
  *   submitted_at: number, queued_at: number, started_at: number | null, finished_at: number | null, state: string,
  *   priority: number, group: string | null, superseded_by: string | null, waits_for: string | null,
  *   rerun_of: string | null, cancelled_by: string | null, labels: Record<string, string>,
- *   team: string, trigger: { pipeline: string } | null,
+ *   team: string, trigger: { pipeline: string } | null, ended_at: number | null,
  * }} Run
  * @typedef {{ runs: Run[], next: number | null }} RunPage
  * @typedef {{ name: string, bytes_in: number, bytes_out: number, waits_for: string | null, reason?: string,
@@ -32,7 +32,8 @@
  * @typedef {{ name: string, items: number[], what: "value" | "files" | "stream" | "place" | "approval" }} Dependency
  * @typedef {"command" | "input" | "slot" | "engine" | "approval" | "starting" | "retry" | "resume" | "finishing"} Spent
  * @typedef {{ seconds: number, floor_seconds: number, totals: Record<string, number>, stretches_left_out: number,
- *   stretches: { what: Spent, name: string, start: number, seconds: number }[] }} CriticalPath
+ *   stretches: { what: Spent, name: string, attempt: number | null, engine: number | null, start: number,
+ *     seconds: number }[] }} CriticalPath
  * @typedef {{ items?: number[], waits_for?: Dependency[] | null }} Origin Earlier releases recorded neither.
  * @typedef {{ time: number } & (
  *   | { event: "root_started", engine: number }
@@ -48,7 +49,7 @@
  *       exit_code: number | null, seconds: number, reason?: string, cpu_seconds?: number, peak_memory_bytes?: number,
  *       failed_step?: string, tests?: Tests }
  *   | { event: "output_progress" | "output_acknowledged", path: string, bytes: number }
- *   | { event: "run_finished", status: string, subgraph?: string, again?: string[] }
+ *   | { event: "run_finished", status: string, subgraph?: string, again?: string[], parked_for?: string }
  * )} RunEvent
  */
 

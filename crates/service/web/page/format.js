@@ -53,10 +53,10 @@ export function now() {
 
 /**
  * A run that was resumed, or has waited for an approval, began long before its last start.
- * @param {Pick<Run, "status" | "submitted_at" | "queued_at" | "started_at" | "finished_at">} run
+ * @param {Pick<Run, "status" | "submitted_at" | "queued_at" | "started_at" | "ended_at">} run
  */
-export function timeTaken({ status, submitted_at, queued_at, started_at, finished_at }) {
-  const end = status === "running" ? now() : finished_at;
+export function timeTaken({ status, submitted_at, queued_at, started_at, ended_at }) {
+  const end = status === "running" ? now() : ended_at;
   if (started_at === null || end === null) return "";
   return queued_at > submitted_at ? `${duration(end - submitted_at)} with waits` : duration(end - started_at);
 }

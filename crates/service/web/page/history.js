@@ -15,6 +15,7 @@ import { withoutItems } from "./format.js";
  * @property {string} [host]
  * @property {string} [loss] Why it was given up.
  * @property {string} [outcome] The status of a run that didn't succeed, on its root and on the engine at fault.
+ * @property {string} [parkedFor] What the run went on waiting for, when this root gave up its place.
  * @property {Life[]} children
  * @property {Attempt[]} commands Those that ran on it.
  * @typedef {object} Work An attempt at a command or at a hand-off.
@@ -147,7 +148,8 @@ export class History {
     end(root, event.time);
     this.again = event.again ?? [];
     if (event.status !== "no_engine") this.requests.clear();
-    if (event.status === "succeeded") return;
+    root.parkedFor = event.parked_for;
+    if (event.status === "succeeded" || event.parked_for) return;
     root.outcome = event.status;
     // Items may share the name, so a command that failed under it says which it was.
     const named = { name: event.subgraph ?? "" };

@@ -17,6 +17,8 @@ const LETTERS_HELD_MAX = 64 << 20;
 /** Each key of a search, and each burst of a log that grows, may replace them all. */
 const LINES_SHOWN_MAX = 1000;
 const REDRAW_MS = 200;
+/** No event says whether a command has printed anything there. */
+const UNLOGGED = "A stdout that another step reads is logged only if the command fails, or with `log: true`.";
 const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
 
 export class LogView {
@@ -230,7 +232,8 @@ export class LogView {
     if (attempts.length === 0) return `No command of this name has started${soFar}.`;
     if (!attempts.includes(this.#attempt())) return `There is no such attempt${soFar}.`;
     const reason = this.#chosen()?.reason;
-    return isSearched ? "No line matches." : reason ? `It failed: ${reason}` : `Nothing was printed${soFar}.`;
+    if (isSearched) return `No line matches. ${UNLOGGED}`;
+    return reason ? `It failed: ${reason}` : `Nothing was logged${soFar}. ${UNLOGGED}`;
   }
 
   /** @param {number} start @param {number} count @param {string} noun */

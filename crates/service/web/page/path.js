@@ -1,6 +1,6 @@
 // Draws the critical path that `offshoot status` gives. Nothing of it is worked out here.
 
-/** @import { CriticalPath, Spent } from "./api.js" */
+/** @import { CriticalPath, Spent } from "./api.js" @import { Attempt } from "./history.js" */
 import { linkTo } from "./address.js";
 import { empty, html } from "./dom.js";
 import { counted, duration } from "./format.js";
@@ -21,8 +21,11 @@ const KINDS = {
   finishing: ["stopped", "after the last command"],
 };
 
-/** @param {string} run @param {CriticalPath | undefined} path @param {boolean} isOver */
-export function drawPath(run, path, isOver) {
+/**
+ * @param {string} run @param {Map<string, Attempt[]>} commands
+ * @param {CriticalPath | undefined} path @param {boolean} isOver
+ */
+export function drawPath(run, commands, path, isOver) {
   if (!path)
     return empty(
       isOver
@@ -37,9 +40,11 @@ export function drawPath(run, path, isOver) {
   const sums = Object.entries(KINDS).flatMap(([what, [, words]]) =>
     matters(totals[what] ?? 0) ? `${duration(totals[what])} ${words}` : [],
   );
-  const rows = shown.flatMap(({ what, name, start, seconds }) => {
+  const rows = shown.flatMap(({ what, name, attempt, engine, start, seconds }) => {
     const [tone, words] = KINDS[what];
-    const title = what === "command" ? html("a", { href: linkTo({ run, step: name }) }, name) : name || "main";
+    const own = commands.get(name)?.find((it) => it.number === attempt && it.engine === engine);
+    const href = linkTo({ run, step: name, attempt: own?.inRun });
+    const title = what === "command" ? html("a", { href }, name) : name || "main";
     return [
       html(
         "div",

@@ -2,9 +2,9 @@
 
 /**
  * @import { Run } from "./api.js"
- * @typedef {{ attempts: number, failed: number, cached: number, seconds: number, longest_seconds: number }} StepTotals
- * @typedef {Pick<Run, "id" | "name" | "status" | "submitted_at" | "queued_at" | "started_at" | "finished_at"> &
- *   { commit: string | null, engine_seconds: number, steps: Record<string, StepTotals> }} PastRun
+ * @typedef {{ attempts: number, seconds: number, outcome: string | null, is_whole: boolean }} StepTotals
+ * @typedef {Pick<Run, "id" | "name" | "status" | "submitted_at" | "queued_at" | "started_at" | "ended_at"> &
+ *   { commit: string | null, engine_seconds: number, steps: Record<string, StepTotals>, test_results_left_out: number }} PastRun
  * @typedef {{ name: string, command: string, commit: string | null, failed_in: string[], passed_in: string[] }} FlakyTest
  * @typedef {{ runs: PastRun[], flaky_tests: FlakyTest[], next: number | null }} PipelineHistory
  */
@@ -15,6 +15,8 @@ import { STATUS_TONES, byName, counted, duration, moment, timeTaken } from "./fo
 
 const [BAR_WIDTH, BAR_HEIGHT, BAR_HEIGHT_MIN] = [12, 28, 2];
 const COMMIT_LETTERS = 10;
+/** @type {Record<string, string>} */
+const TONES = { succeeded: "good", failed: "bad", tolerated: "wait", cached: "cut" };
 
 /** @param {string} team @param {string} pipeline */
 export function linkToHistory(team, pipeline) {
@@ -31,7 +33,11 @@ export async function showHistory(main, signal) {
   document.title = `${pipeline} · History · Offshoot`;
   main.replaceChildren(
     html("div", { class: "bar" }, html("h1", {}, `History of ${pipeline}`), html("span", { class: "faint" }, team)),
-    card("Steps", steps, legend({ good: "succeeded", bad: "failed", cut: "cached" })),
+    card(
+      "Steps",
+      steps,
+      legend({ good: "succeeded", bad: "failed", wait: "tolerated", cut: "cached", stopped: "stopped or not known" }),
+    ),
     card("Flaky tests", flaky),
     card("Runs", runs),
     pages,
@@ -40,7 +46,7 @@ export async function showHistory(main, signal) {
     /** @type {PipelineHistory} */
     const history = await call(`history?team=${encodeURIComponent(team)}&${queryOf({ pipeline, before })}`, signal);
     show(steps, drawSteps(history.runs.toReversed()));
-    show(flaky, drawFlakyTests(history.flaky_tests));
+    show(flaky, drawFlakyTests(history.flaky_tests), drawLeftOut(history.runs));
     show(runs, drawRuns(history.runs));
     show(
       pages,
@@ -62,8 +68,7 @@ function drawSteps(runs) {
   if (names.length === 0) return empty("None.");
   const trends = names.map((name) => {
     const totals = runs.map((run) => (Object.hasOwn(run.steps, name) ? run.steps[name] : undefined));
-    // A failure or the cache would cut a time short.
-    const times = totals.flatMap((step) => (step && !step.failed && !step.cached ? [step.seconds] : []));
+    const times = totals.flatMap((step) => (step?.is_whole ? [step.seconds] : []));
     const half = times.length >> 1;
     const [earlier, later] = half ? [times.slice(0, half), times.slice(-half)].map(median) : [];
     return { name, totals, earlier, later, growth: half ? later - earlier : -Infinity };
@@ -89,10 +94,11 @@ function drawBars(runs, totals) {
   const bars = totals.flatMap((step, index) => {
     if (!step) return [];
     const [run, height] = [runs[index], Math.max(BAR_HEIGHT_MIN, (step.seconds / longest) * BAR_HEIGHT)];
-    const tone = step.failed ? "bad" : step.cached ? "cut" : "good";
+    const tone = TONES[step.outcome ?? ""] ?? "stopped";
+    const outcome = step.outcome ?? "with its waits";
     const several = step.attempts > 1 ? ` in ${counted(step.attempts, "attempt")}` : "";
     const place = { x: index * BAR_WIDTH, y: BAR_HEIGHT - height, width: BAR_WIDTH - 2, height };
-    const title = svg("title", {}, `${moment(run.submitted_at)}: ${duration(step.seconds)}${several}`);
+    const title = svg("title", {}, `${moment(run.submitted_at)}: ${duration(step.seconds)}${several}, ${outcome}`);
     return [svg("a", { href: linkTo({ run: run.id }) }, title, svg("rect", { class: tone, ...place }))];
   });
   return svg("svg", { width: runs.length * BAR_WIDTH, height: BAR_HEIGHT }, ...bars);
@@ -105,7 +111,8 @@ function drawCommit(commit) {
 
 /** @param {FlakyTest[]} tests */
 function drawFlakyTests(tests) {
-  if (tests.length === 0) return empty("No test has both passed and failed on one commit, in these runs.");
+  if (tests.length === 0)
+    return empty("No test has both passed and failed on one commit with the same parameters, in these runs.");
   const links = (/** @type {string[]} */ ids, /** @type {string} */ step) =>
     html("div", {}, ...ids.map((run) => html("div", {}, html("a", { href: linkTo({ run, step }) }, run))));
   const rows = tests.map(({ name, command, commit, failed_in, passed_in }) => [
@@ -115,6 +122,12 @@ function drawFlakyTests(tests) {
     links(passed_in, command),
   ]);
   return table(["Test", "Commit", "Failed in", "Passed in"], rows, () => "");
+}
+
+/** @param {PastRun[]} runs */
+function drawLeftOut(runs) {
+  const count = runs.reduce((sum, run) => sum + run.test_results_left_out, 0);
+  return count ? empty(`There may be more: the results of ${counted(count, "attempt")} were too many to keep.`) : "";
 }
 
 /** @param {PastRun[]} runs */

@@ -228,8 +228,8 @@ class RunView {
     const requests = history.openRequests((place) => (this.isLive ? (steps.get(place)?.unplaced ?? 0) : Infinity));
     const held = heldBack(this.status?.engines ?? []);
     for (const request of requests) request.isHeldBack = held.has(request.subgraph);
-    show(this.criticalPath, drawPath(this.id, this.status?.critical_path, this.isOver));
-    show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.finished_at, requests));
+    show(this.criticalPath, drawPath(this.id, history.commands, this.status?.critical_path, this.isOver));
+    show(this.timeline, drawTimeline(history, this.waits, run, this.isLive ? now() : run.ended_at, requests));
     show(this.graph, this.program ? drawGraph(this.program, steps, this.graph.clientWidth) : empty("Not known yet."));
     if (!this.source.hasChildNodes()) this.drawSource(await this.ifSaved("program"));
     await this.stdout?.refresh();

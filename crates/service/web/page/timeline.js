@@ -127,7 +127,8 @@ function drawItems({ handOffs, commands }, axis) {
 }
 
 /** @param {Life} life @param {Run} run @returns {[tone: string, title: string]} */
-function fateOf({ ended, loss, outcome, commands }, run) {
+function fateOf({ ended, loss, outcome, parkedFor, commands }, run) {
+  if (parkedFor) return ["stopped", `Gave up its place to wait for an ${parkedFor}`];
   if (loss) return ["bad", `Lost (${loss})`];
   if (outcome) return [STATUS_TONES[outcome] ?? "bad", `Ended as ${outcome}`];
   const [failed, stopped] = ["failed", "stopped"].map((how) => commands.find((command) => command.outcome === how));

@@ -280,7 +280,7 @@ test("a resumed command's log is that of the attempt in the title, and the total
   execFileSync(binary, ["resume", "resumed"], { cwd: folder, stdio: "ignore" });
   await withLog("resumed", "job/sh", async (page) => {
     await see(page, ".logs .badge", "succeeded");
-    await see(page, ".log .empty", "Nothing was printed.");
+    await see(page, ".log .empty", "Nothing was logged.");
     await page.getByRole("button", { name: "Attempt 1" }).click();
     await see(page, ".log", "broken");
     await page.locator("h1 a").click();

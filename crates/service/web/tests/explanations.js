@@ -114,7 +114,7 @@ test("an attempt that printed nothing is still there after a resume", async () =
     await see(page, "button[aria-pressed=true]", "Attempt 2");
     await see(page, ".log", "spoken");
     await press(page, "Attempt 1");
-    await see(page, ".log", "Nothing was printed");
+    await see(page, ".log", "Nothing was logged");
   };
   await withPage(submitProgram("silent", `sh('''${script}''', env: { HERE: here })`), async (page) => {
     await page.locator(".steps a").click();

@@ -1,9 +1,10 @@
 // The views of a pipeline's history and of usage.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import { duration } from "../page/format.js";
-import { photograph, see, service, submitText, token, withPage } from "./harness.js";
+import { folder, photograph, see, service, submitText, token, withPage } from "./harness.js";
 
 /** @param {string} path */
 async function get(path) {
@@ -12,27 +13,30 @@ async function get(path) {
 }
 
 test("a run leads to its history, which has each step's change and the flaky test, and usage leads there too", async () => {
-  const program = `treatment main(n: Int) {
-    let build = exec(["sleep", "{n}"]) on engine(tags: ["big"])
-    let unit = sh('''echo "<testsuite><testcase name='moody'>$FAULT</testcase></testsuite>" > r.xml''',
-      env: { FAULT: if n == 1 { "<failure/>" } else { "" } }, reports: ["r.xml"], after: [build])
+  const program = `treatment main(counter: String) {
+    let build = sh('''echo >> "$COUNTER"; sleep $(($(wc -l < "$COUNTER") - 1))''', env: { COUNTER: counter }) on engine(tags: ["big"])
+    let unit = sh('''[ $(wc -l < "$COUNTER") = 2 ] && fault='<failure/>' || fault=
+      echo "<testsuite><testcase name='moody'>$fault</testcase></testsuite>" > r.xml''',
+      env: { COUNTER: counter }, reports: ["r.xml"], after: [build])
   }`;
   const name = "<i>nightly & co";
-  const pages = [0, 1, 2].map((n) => submitText("nightly", program, `n=${n}`, `--name=${name}`, "--label=commit=abc"));
+  const words = [`counter=${join(folder, "counter")}`, `--name=${name}`, "--label=commit=abc", "--group=in-turn"];
+  const pages = [0, 1, 2].map(() => submitText("nightly", program, ...words));
   const flaky = new URLSearchParams(pages[1].split("#")[1]).get("run") ?? "";
 
   await withPage(pages[0], async (page) => {
     await page.locator(".facts").getByRole("link", { name }).click();
     await see(page, "h1", `History of ${name}`);
     await see(page, ".past tbody tr:nth-child(3)", "abc");
-    for (const step of ["build/exec", "unit/sh"])
+    for (const step of ["build/sh", "unit/sh"])
       await page.locator(".trends tr", { hasText: step }).locator("rect").nth(2).waitFor();
     await see(page, ".flaky tr", new RegExp(`^moody.*abc${flaky}\\w{32}$`));
     const { runs } = await get(`history?pipeline=${encodeURIComponent(name)}`);
-    const [first, last] = [runs[2], runs[0]].map((run) => run.steps["build/exec"].seconds);
-    assert.ok(last >= 2);
+    const [first, last] = [runs[2], runs[0]].map((run) => run.steps["build/sh"].seconds);
+    assert.ok(last > 1);
+    await see(page, ".trends tr:has(code:text-is('unit/sh')) a:has(rect.wait)", "tolerated");
     const change = `${duration(first)}${duration(last)}${last < first ? "−" : "+"}${duration(Math.abs(last - first))}`;
-    await see(page, ".trends tr:has(code:text-is('build/exec'))", change);
+    await see(page, ".trends tr:has(code:text-is('build/sh'))", change);
     await photograph(page, "history");
 
     await page.getByRole("link", { name: "Usage" }).click();

@@ -100,3 +100,21 @@ test("the form for a token that was refused doesn't offer to sign out", async ()
     assert.ok(await page.locator("#sign-out").isHidden());
   });
 });
+
+test("an empty log doesn't say that nothing was printed, since stdout may have gone to another step", async () => {
+  const program = `treatment main() { let shard = sh("echo FAILED; exit 1", check: false); shard | stdout() }`;
+  await withPage(submitText("piped", program), async (page) => {
+    await page.locator(".steps").getByRole("link", { name: "shard/sh" }).click();
+    await see(page, ".log .empty", "Nothing was logged. A stdout that another step reads");
+  });
+});
+
+test("a row of the critical path leads to its own item's log", async () => {
+  const item = `sh('''sleep 1; echo "item $N" >&2''', env: { N: n })`;
+  const program = `treatment main() { let all = range(3) | each(n => ${item}, width: 1, label: n => "linux") }`;
+  await withPage(submitText("alike", program), async (page) => {
+    await see(page, ".path .note", "Its floor");
+    await page.locator(".path .command a").last().click();
+    await see(page, ".log", "item 2");
+  });
+});

@@ -1,6 +1,6 @@
 //! The critical path of runs whose answer is known.
 
-use offshoot_core::{CriticalPath, Event, Spent, Status, Time, Timeline};
+use offshoot_core::{Awaited, CommandEnding, CriticalPath, Dependency, Event, Origin, Spent, Status, Time, Timeline};
 use offshoot_sim::{Scene, Story};
 
 fn path_of(run: &mut Scene<'_>) -> CriticalPath {
@@ -13,12 +13,21 @@ fn path_of(run: &mut Scene<'_>) -> CriticalPath {
                 timeline.start_command(time, (name, attempt, engine), origin, waited);
             }
             Event::CommandFinished { name, attempt, engine, outcome, findings, .. } => {
-                timeline.finish_command(time, &(name, attempt, engine), outcome, findings.input_micros);
+                timeline.finish_command(
+                    time,
+                    &(name, attempt, engine),
+                    outcome,
+                    findings.input_micros,
+                    findings.worked_micros,
+                );
             }
+            Event::EngineRequested { subgraph, .. } => timeline.request_engine(time, &subgraph),
+            Event::EngineStarted { engine, subgraph, .. } => timeline.start_engine(time, engine, &subgraph),
+            Event::EngineLost { engine, .. } | Event::EngineFinished { engine } => timeline.end_engine(time, engine),
             _ => timeline.note_time(time),
         }
     }
-    timeline.finish_run(0.0, Status::Succeeded);
+    timeline.finish_run(0.0, Status::Succeeded, None);
     timeline.critical_path().unwrap()
 }
 
@@ -99,7 +108,7 @@ fn it_has_the_steps_that_share_a_named_pool() {
 }
 
 #[test]
-fn a_reader_is_charged_only_from_when_it_last_waited_for_input() {
+fn a_reader_is_not_charged_for_its_wait_for_input() {
     let program = r#"let make = exec(["make", "works_ms=6000"]) on engine()
         let pack = make.stdout | exec(["pack", "works_ms=8000"]) on engine()
         pack.stdout | write("data")"#;
@@ -128,4 +137,75 @@ fn it_has_every_part_of_a_long_chain() {
         {links}let last = exec(["last{{n30}}", "works_ms=1000"])"#
     );
     crate::story(&program).tell(|run| assert_eq!(path_of(run).floor_seconds.round(), 31.0));
+}
+
+#[test]
+fn it_has_the_wait_for_an_engine_that_runs_no_command() {
+    let program = r#"exec(["make", "prelude=9", "works_ms=1000"]) | gzip() on engine() | write("data")"#;
+    crate::story(&format!("let made = {program}")).tell(|run| {
+        run.set_capacity(0);
+        run.wait_ms(6000);
+        run.set_capacity(8);
+        run.crowd_out(false);
+        assert_path(&path_of(run), "made/exec 1, Engine 5", 1.0);
+    });
+}
+
+/// A run whose one command has taken its first second.
+fn after_a_command() -> Timeline {
+    let (mut timeline, id) = (Timeline::default(), ("build".to_owned(), 2, 7));
+    timeline.start_root(0.0);
+    timeline.start_command(0.0, id.clone(), Origin::default(), Vec::new());
+    timeline.finish_command(1.0, &id, CommandEnding::Succeeded, 0, None);
+    timeline
+}
+
+#[test]
+fn a_slow_reader_is_charged_with_all_its_work_however_late_it_last_waited() {
+    let (mut timeline, id) = (Timeline::default(), |name: &str| (name.to_owned(), 1, 1));
+    let stream = Dependency { name: "decode".into(), items: Vec::new(), what: Awaited::Stream };
+    timeline.start_root(0.0);
+    timeline.start_command(0.0, id("decode"), Origin::default(), Vec::new());
+    timeline.start_command(0.0, id("encode"), Origin { items: Vec::new(), waits_for: Some(vec![stream]) }, Vec::new());
+    timeline.finish_command(10.0, &id("decode"), CommandEnding::Succeeded, 0, Some(1_000_000));
+    timeline.finish_command(11.0, &id("encode"), CommandEnding::Succeeded, 10_000_000, Some(10_000_000));
+    timeline.finish_run(11.0, Status::Succeeded, None);
+    let path = timeline.critical_path().unwrap();
+    assert_path(&path, "decode 1, encode 10", 11.0);
+}
+
+#[test]
+fn a_run_without_a_root_waits_for_what_it_was_parked_for() {
+    let mut timeline = after_a_command();
+    for (end, start, parked_for) in
+        [(2.0, 3.0, Some(Spent::Approval)), (5.0, 8.0, None), (9.0, 14.0, Some(Spent::Engine))]
+    {
+        timeline.finish_run(end, Status::Cancelled, parked_for);
+        timeline.start_root(start);
+    }
+    timeline.finish_run(14.0, Status::Cancelled, None);
+    assert_path(&timeline.critical_path().unwrap(), "build 1, Approval 2, Resume 5, Engine 6", 1.0);
+}
+
+#[test]
+fn a_run_that_ends_in_a_wait_has_it_on_its_path_unless_it_could_do_without() {
+    for (status, engine, approval) in
+        [(Status::Cancelled, "Engine 6", "Approval 6"), (Status::Succeeded, "Finishing 6", "Finishing 6")]
+    {
+        let mut timeline = after_a_command();
+        timeline.request_engine(1.0, "test");
+        timeline.finish_run(7.0, status, None);
+        assert_path(&timeline.critical_path().unwrap(), &format!("build 1, {engine}"), 1.0);
+
+        // The pool has an engine already.
+        let mut timeline = after_a_command();
+        timeline.start_engine(1.0, 8, "all[0]");
+        timeline.request_engine(1.0, "all[1]");
+        timeline.finish_run(7.0, status, None);
+        assert_path(&timeline.critical_path().unwrap(), "build 1, Finishing 6", 1.0);
+        timeline.note_unanswered(0.5);
+        let path = timeline.critical_path().unwrap();
+        assert_path(&path, &format!("build 1, {approval}"), 1.0);
+        assert_eq!((path.stretches[0].attempt, path.stretches[0].engine), (Some(2), Some(7)));
+    }
 }

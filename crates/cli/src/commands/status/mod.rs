@@ -98,13 +98,14 @@ pub fn run(args: Args, treatments: crate::Treatments<'_>) -> Result {
     let events_path = events.as_deref().unwrap_or(&own_events);
     let cache = cache::Lookups::read(events_path);
     let has_ended = matches!(&phase, Phase::Ended(outcome) if outcome.parked.is_none());
-    let critical_path = has_ended.then(|| offshoot_engine::reporting::critical_path(events_path)).flatten();
+    let approvals = Approvals::of(state).all().map_err(Error::failed_to("read the run's approvals"))?;
+    let unanswered = approvals.iter().filter(|it| it.answer.is_none()).map(|it| it.asked_at);
+    let critical_path = has_ended.then(|| offshoot_engine::reporting::critical_path(events_path, unanswered)).flatten();
     let mut outputs = offshoot_storage::outputs(state).map_err(Error::invalid)?;
     if matches!(&phase, Phase::Ended(outcome) if outcome.status == Status::Succeeded) {
         // The journals of earlier releases still list the outputs of abandoned attempts.
         outputs.retain(|output| output.complete || output.needed_bytes > 0);
     }
-    let approvals = Approvals::of(state).all().map_err(Error::failed_to("read the run's approvals"))?;
     let totals = match &events {
         Some(fetched) => Totals::of_file(fetched),
         None => Totals::of_state(&offshoot_run::folder::local(state)),

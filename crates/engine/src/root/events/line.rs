@@ -1,7 +1,7 @@
 //! The events' format.
 
 use super::KindTime;
-use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Status, Waited};
+use offshoot_core::{CommandEnding, EngineId, Event, MoveReason, Origin, Outcome, Spent, Status, Waited};
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
@@ -82,6 +82,8 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         input_micros: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
+        worked_micros: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
         cpu_seconds: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         peak_memory_bytes: Option<u64>,
@@ -139,6 +141,9 @@ pub enum Line {
         failures: Vec<offshoot_core::FailedStep>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         again: Vec<String>,
+        /// What the run goes on waiting for without a root: an `engine` or an `approval`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        parked_for: Option<Spent>,
     },
 }
 
@@ -189,6 +194,7 @@ impl From<Event> for Line {
                     exit_code,
                     seconds,
                     input_micros: Some(findings.input_micros).filter(|micros| *micros > 0),
+                    worked_micros: findings.worked_micros,
                     cpu_seconds,
                     peak_memory_bytes,
                     reason,
@@ -206,6 +212,8 @@ impl Line {
         added_engine_seconds: f64,
         kinds: Option<Vec<KindTime>>,
     ) -> Self {
+        let parked_for =
+            outcome.parked.as_ref().map(|it| if it.shortfall.is_some() { Spent::Engine } else { Spent::Approval });
         let Outcome { status, message, subgraph, exit_code, engine_seconds, bytes_redone, failures, again, .. } =
             outcome;
         let added_engine_seconds = Some(added_engine_seconds);
@@ -220,6 +228,7 @@ impl Line {
             exit_code,
             failures,
             again,
+            parked_for,
         }
     }
 

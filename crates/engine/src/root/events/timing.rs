@@ -15,7 +15,9 @@ struct Timed {
 }
 
 /// `None` also unless the file begins with the first root's start. Earlier releases recorded neither that nor any wait.
-pub fn critical_path(events: &Path) -> Option<CriticalPath> {
+///
+/// `unanswered` has the times at which the approvals were asked for that never got an answer.
+pub fn critical_path(events: &Path, unanswered: impl IntoIterator<Item = f64>) -> Option<CriticalPath> {
     let lines = BufReader::new(File::open(events).ok()?).split(b'\n').map_while(Result::ok);
     let mut events = lines.filter_map(|line| serde_json::from_slice(&line).ok()).peekable();
     events.peek().filter(|first| matches!(first, Timed { line: Line::RootStarted { engine: 0 }, .. }))?;
@@ -26,13 +28,23 @@ pub fn critical_path(events: &Path) -> Option<CriticalPath> {
             Line::CommandStarted { name, attempt, engine, origin, waited, .. } => {
                 timeline.start_command(time, (name, attempt, engine), origin?, waited);
             }
-            Line::CommandFinished { name, attempt, engine, outcome, input_micros, .. } => {
-                timeline.finish_command(time, &(name, attempt, engine), outcome, input_micros.unwrap_or(0));
+            Line::CommandFinished { name, attempt, engine, outcome, input_micros, worked_micros, .. } => {
+                timeline.finish_command(
+                    time,
+                    &(name, attempt, engine),
+                    outcome,
+                    input_micros.unwrap_or(0),
+                    worked_micros,
+                );
             }
+            Line::EngineRequested { subgraph, .. } => timeline.request_engine(time, &subgraph),
+            Line::EngineStarted { engine, subgraph, .. } => timeline.start_engine(time, engine, &subgraph),
+            Line::EngineLost { engine, .. } | Line::EngineFinished { engine } => timeline.end_engine(time, engine),
             Line::ApprovalEnded { name, origin } => timeline.end_approval(time, name, origin),
-            Line::RunFinished { status, .. } => timeline.finish_run(time, status),
+            Line::RunFinished { status, parked_for, .. } => timeline.finish_run(time, status, parked_for),
             _ => timeline.note_time(time),
         }
     }
+    unanswered.into_iter().for_each(|asked_at| timeline.note_unanswered(asked_at));
     timeline.critical_path()
 }

@@ -120,7 +120,7 @@ impl Driver for Supervisor {
         self.queue
             .metrics
             .run_seconds
-            .observe(run.finished_at.zip(run.started_at).map_or(0.0, |(end, start)| end - start));
+            .observe(run.ended_at.zip(run.started_at).map_or(0.0, |(end, start)| end - start));
     }
 
     fn bucket(&self) -> Option<Notes> {

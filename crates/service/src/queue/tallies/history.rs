@@ -1,6 +1,7 @@
 //! One pipeline's runs over time.
 
-use super::steps::{StepTotals, TestResult};
+use super::steps::StepTotals;
+use super::test_results::TestResults;
 use super::{Tally, shortened};
 use crate::Result;
 use crate::model::RunStatus;
@@ -32,12 +33,15 @@ pub struct PastRun {
     pub queued_at: f64,
     pub started_at: Option<f64>,
     pub finished_at: Option<f64>,
+    pub ended_at: Option<f64>,
     pub engine_seconds: f64,
     /// Its commands by name, with `[]` for any item.
     pub steps: BTreeMap<String, StepTotals>,
+    /// How many attempts' test results were too many to keep in full. `flaky_tests` may lack their tests.
+    pub test_results_left_out: u64,
 }
 
-/// It has both failed and passed on one commit, or in one run that has none.
+/// One item has both failed and passed it, in one run, or on one commit with the same parameters.
 #[derive(Serialize, ToSchema)]
 pub struct FlakyTest {
     pub name: String,
@@ -52,7 +56,18 @@ impl Queue {
     pub async fn history(self: &Arc<Self>, team: String, pipeline: String, before: i64, limit: u32) -> Result<History> {
         self.catch_up_with_tallies().await;
         let (found, next) = self.database.search(move |db| page(db, &team, &pipeline, before, limit)).await?;
-        crate::blocking(move || describe(found, next)).await
+        let (runs, results) = crate::blocking(move || describe(found)).await?;
+        let mut inputs = Vec::new();
+        for run in &runs {
+            // Few runs' submissions have to be read.
+            let on_commit =
+                || runs.iter().zip(&results).filter(|(it, _)| it.commit.is_some() && it.commit == run.commit);
+            let is_compared = on_commit().count() > 1 && on_commit().any(|(_, it)| it.failures().next().is_some());
+            let submission = if is_compared { self.submission(&run.id).await? } else { None };
+            let arguments = submission.and_then(|it| self.arguments_of(&run.id, &it));
+            inputs.push(run.commit.clone().zip(arguments).ok_or_else(|| run.id.clone()));
+        }
+        crate::blocking(move || Ok(History { flaky_tests: flaky_tests(&runs, &results, &inputs), runs, next })).await
     }
 }
 
@@ -77,11 +92,10 @@ fn page(db: &dyn Db, team: &str, pipeline: &str, before: i64, limit: u32) -> Res
     Ok((found, next))
 }
 
-fn describe(found: Found, next: Option<i64>) -> Result<History> {
+fn describe(found: Found) -> Result<(Vec<PastRun>, Vec<TestResults>)> {
     let (mut runs, mut results) = (Vec::new(), Vec::new());
     for (rows::Row { mut run, .. }, json) in found {
         let Tally { meter, steps } = from_json(&json)?;
-        results.push(steps.results);
         runs.push(PastRun {
             commit: run
                 .trigger
@@ -95,30 +109,39 @@ fn describe(found: Found, next: Option<i64>) -> Result<History> {
             queued_at: run.queued_at,
             started_at: run.started_at,
             finished_at: run.finished_at,
+            ended_at: run.ended_at,
             engine_seconds: meter.seconds,
-            steps: steps.by_name,
+            steps: steps.totals(),
+            test_results_left_out: steps.tests.left_out,
         });
+        results.push(steps.tests);
     }
-    Ok(History { flaky_tests: flaky_tests(&runs, &results), runs, next })
+    Ok((runs, results))
 }
 
-fn flaky_tests(runs: &[PastRun], results: &[BTreeSet<TestResult>]) -> Vec<FlakyTest> {
+/// A commit and the parameters, or else the id of a run that is like no other.
+type Inputs = std::result::Result<(String, Vec<String>), String>;
+
+fn flaky_tests(runs: &[PastRun], results: &[TestResults], inputs: &[Inputs]) -> Vec<FlakyTest> {
     let mut alike = BTreeMap::<_, Vec<_>>::new();
-    for (run, results) in runs.iter().zip(results) {
-        let code = run.commit.as_ref().ok_or(&run.id);
-        results.iter().for_each(|result| alike.entry((code, &result.command)).or_default().push((&run.id, result)));
+    for ((run, results), inputs) in runs.iter().zip(results).zip(inputs) {
+        alike.entry(inputs).or_default().push((run, results));
     }
     let mut flaky = Vec::new();
-    for ((code, command), attempts) in alike {
-        for name in BTreeSet::from_iter(attempts.iter().flat_map(|(_, result)| result.failed_tries())) {
-            let failures =
-                Vec::from_iter(attempts.iter().filter(|(_, result)| result.failed_tries().any(|it| it == name)));
-            let passes =
-                attempts.iter().filter(|(_, it)| failures.iter().any(|(_, failure)| it.shows_pass(name, failure)));
-            let passed_in = BTreeSet::from_iter(passes.map(|(id, _)| id.to_string()));
+    for runs in alike.values() {
+        let mut failed = BTreeMap::<_, Vec<_>>::new();
+        for (run, results) in runs {
+            for (test, failure) in results.failures() {
+                failed.entry((&failure.command, &failure.items, test)).or_default().push((&run.id, failure));
+            }
+        }
+        for ((command, _, name), mut failures) in failed {
+            let failed_in = failures.iter().map(|(id, _)| id.to_string()).collect();
+            failures.dedup_by_key(|(_, failure)| *failure);
+            let passes = runs.iter().filter(|(_, it)| failures.iter().any(|(_, failure)| it.show_pass(name, failure)));
+            let passed_in = BTreeSet::from_iter(passes.map(|(run, _)| run.id.clone()));
             if !passed_in.is_empty() {
-                let (name, command, commit) = (name.clone(), command.clone(), code.ok().cloned());
-                let failed_in = failures.iter().map(|(id, _)| id.to_string()).collect();
+                let (name, command, commit) = (name.clone(), command.clone(), runs[0].0.commit.clone());
                 flaky.push(FlakyTest { name, command, commit, failed_in, passed_in });
             }
         }

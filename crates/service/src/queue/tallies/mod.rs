@@ -7,6 +7,7 @@
 pub mod history;
 mod meter;
 mod steps;
+mod test_results;
 pub mod usage;
 
 use super::database::{Db, from_json, values};
