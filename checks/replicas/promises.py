@@ -147,9 +147,9 @@ def _logs_by_attempt(view: View, whole: str) -> dict[tuple[str, int], str]:
         pieces.setdefault((entry["name"], entry["attempt"]), []).append(entry["text"])
     logs = {attempt: "".join(texts) for attempt, texts in pieces.items()}
     for earlier, later in pairwise(sorted(logs)):
-        before = logs[earlier].partition("Its stdout:")[0]
-        if later in thawed and earlier[0] == later[0] and whole.startswith(before):
-            logs[later] = before + logs[later]
+        start = whole.find(logs[later].partition("Its stdout:")[0])
+        if later in thawed and earlier[0] == later[0] and start == len(logs[earlier].partition("Its stdout:")[0]):
+            logs[later] = whole[:start] + logs[later]
     return logs
 
 
