@@ -19,14 +19,21 @@ The options were weighed by reading, and only the chosen ones were built.
 - **The local manifest is never emptied.** What it names only the store may list, so all replicas agree. What it doesn't name is 0.5.0's, and is listed and served from the folder as before.
 - **A file closes by itself, not with its attempt.** A commit doesn't wait for the log's thread to hear of an attempt's end, and a thawed attempt doesn't send its earlier files again.
 - **The closer writes as the next root would.** With the highest number, as a success's last words have, a stale closer could silence a live root for good.
-  A run with one root that has told its own ending costs no request.
+  A run with one root that has told its own ending costs no request. At first every root whose exit nobody had seen was closed out. The replicas check, with roots on hosts,
+  then saw 8 runs gain a line of `stderr` when a restored queue ended them again. So a success now counts as its root's own closing.
 - **Pieces of a log have no numbers.** That would change the log's format, which replicas of 0.5.0 read during an upgrade. The engine already has the place of its last confirmed piece, and
   whatever the log has of the attempt after that is the repeat. Text that differs from it is kept, so the worst case is the old one.
 - **Events are synced by their reader.** A sync for each write would slow every run, and only a reader that saves an offset needs one.
 - **A roster, not the names.** All names would make events as large as reports. The price is that History says nothing where two runs ran different sets of tests.
 
+## Cost
+
+With a local state each file is synced before it gets its name, on the log's thread. On a debug build and a loaded machine, one command with 2,000 artifacts
+took 5.6 and 5.9 s, against 0.4 and 0.5 s with its state in memory. 1,000 commands with a report each took 4.9 and 7.3 s, against 2.1 and 3.8 s. To sync many at once, a
+root would have to confirm files that aren't yet named, and its successor to finish that.
+
 ## Left
 
-[last-lines-lost-under-load](bugs/last-lines-lost-under-load.md), [usage-drops-unseen-time](bugs/usage-drops-unseen-time.md),
+[kill-by-hand-loses-last-events](bugs/kill-by-hand-loses-last-events.md), [last-lines-lost-under-load](bugs/last-lines-lost-under-load.md), [usage-drops-unseen-time](bugs/usage-drops-unseen-time.md),
 [ending-in-outage-leaves-reports-open](bugs/ending-in-outage-leaves-reports-open.md), [thaw-repeats-summarised-piece](bugs/thaw-repeats-summarised-piece.md) and
 [silent-attempts-share-number](bugs/silent-attempts-share-number.md).

@@ -127,7 +127,7 @@ def every_replica_gives_the_same(job: Job) -> Iterator[str]:
     may_grow = job.exit_code != 0 and _may_have_replaced_root(job)
     for part in ("stdout", "stderr", "logs"):
         for earlier, later in pairwise(getattr(view, part) for view in job.views):
-            if earlier != (later[: len(earlier)] if may_grow and part == "stdout" else later):
+            if earlier != (later[: len(earlier)] if may_grow and (part == "stdout" or job.met_restore) else later):
                 yield f"`{part}` had {len(earlier)} bytes, and then {len(later)} others"
 
 

@@ -84,7 +84,7 @@ impl RunFiles {
             }
         }
         let mut in_store = self.attached_in_store()?;
-        let mut attached = attached_only_in(&self.folder)?;
+        let mut attached = attached_only_in(&self.folder, &self.run.state)?;
         attached.retain(|file| !in_store.contains_key(&file.path));
         for (folder, kind) in ATTACHED {
             let start = list.files.len();
@@ -142,7 +142,7 @@ impl RunFiles {
 }
 
 /// The reports and artifacts that no root was to send to the store: those of a local state, or of release 0.5.0.
-pub fn attached_only_in(folder: &RunFolder) -> Result<Vec<ListedFile>> {
+pub fn attached_only_in(folder: &RunFolder, state: &str) -> Result<Vec<ListedFile>> {
     let list = || {
         let mut files = Vec::new();
         for (name, kind) in ATTACHED {
@@ -152,8 +152,11 @@ pub fn attached_only_in(folder: &RunFolder) -> Result<Vec<ListedFile>> {
             }
             files.extend(lengths(&attached)?.into_iter().filter_map(|(name, bytes)| listed(name, kind, bytes)));
         }
-        let for_store = Manifest::of(&folder.local_state).files()?;
-        files.retain(|file| !for_store.contains_key(&file.path));
+        // A move to replicas that was undone has left a manifest too.
+        if crate::reports::is_url(state) {
+            let for_store = Manifest::of(&folder.local_state).files()?;
+            files.retain(|file| !for_store.contains_key(&file.path));
+        }
         io::Result::Ok(files)
     };
     list().map_err(Error::cannot("list the run's files"))

@@ -91,7 +91,10 @@ pub fn import(folder: &RunFolder, state: &str, has_local_state: bool) -> Result 
     }
     let mut manifest = Manifest::of(&folder.local_state);
     let enter = |file: &ListedFile| manifest.add(file.path.as_ref());
-    crate::files::attached_only_in(folder)?.iter().try_for_each(enter).map_err(Error::cannot("copy its reports"))?;
+    crate::files::attached_only_in(folder, state)?
+        .iter()
+        .try_for_each(enter)
+        .map_err(Error::cannot("copy its reports"))?;
     let sent = import_stdout(folder, state).and_then(|()| Outbox::open(&folder.path, state)?.send(false));
     sent.map(drop).map_err(explain("copy its reports"))
 }

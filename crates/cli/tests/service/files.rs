@@ -12,6 +12,20 @@ const PROGRAM: &str = r#"treatment main() {
     made.files | write_files("out")
 }"#;
 
+/// Gives the id of the run.
+pub fn leave_artifact(service: &Service) -> String {
+    let program = r#"treatment main() { sh("echo picture > shot", artifacts: ["shot"]) }"#;
+    let id = service.submit(&json!({ "program": "p", "files": { "p": program } }));
+    service.expect(&id, "succeeded");
+    id
+}
+
+pub fn expect_artifact(service: &Service, id: &str) {
+    let (files, path) = (format!("/v1/runs/{id}/files"), "commands.artifacts/sh/1/shot");
+    assert_eq!(service.get(&files)["files"], json!([{ "path": path, "kind": "artifact", "bytes": 8 }]));
+    assert_eq!(service.text(&format!("{files}/{path}")), "picture\n");
+}
+
 fn gives_each_file(service: &Service) {
     service.write("p.flow", PROGRAM);
     let id = service.command(&["submit", "p.flow", "--upload", "p.flow"], 0).0.trim().to_owned();

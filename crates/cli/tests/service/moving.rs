@@ -172,3 +172,20 @@ fn the_move_of_an_older_backup_overwrites_no_later_outputs() {
         assert_eq!(second.shell("cat got/a got/b"), "one\n4\n");
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn artifacts_move_too_and_are_still_there_if_that_is_undone() {
+    with_shared(|shared| {
+        let mut first = Service::new(&[]);
+        let id = crate::files::leave_artifact(&first);
+        first.kill();
+        first.shell("mkdir backup; cp .offshoot/service/queue.db* backup");
+        shared.start(&mut first, &[]);
+        first.kill();
+        assert_eq!(shared.replica(&[]).text(&format!("/v1/runs/{id}/files/commands.artifacts/sh/1/shot")), "picture\n");
+        first.shell("rm .offshoot/service/queue.db*; cp backup/* .offshoot/service");
+        first.start(&[]);
+        crate::files::expect_artifact(&first, &id);
+    });
+}

@@ -262,3 +262,15 @@ fn a_root_goes_on_a_spot_host_only_if_no_steady_one_takes_it() {
         expect_success(replica, &second, (replica, "second"), 1);
     });
 }
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn the_artifact_of_a_hosts_root_is_given() {
+    with_shared(|shared| {
+        let fleet = Fleet::start(&shared, &[]);
+        let _host = fleet.host("one", &[]);
+        let id = crate::files::leave_artifact(&fleet.replica);
+        assert!(!fleet.replica.run_path(&id, "state/commands.artifacts").exists());
+        crate::files::expect_artifact(&fleet.replica, &id);
+    });
+}

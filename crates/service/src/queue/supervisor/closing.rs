@@ -44,7 +44,9 @@ impl Supervisor {
             if has_gone_on(&term, &tenure).map_err(Error::cannot("look for the run's heir"))? {
                 return Ok(());
             }
-            let root = LastRoot { incarnation, is_gone: exited >= incarnation };
+            // A root sends all before it notes a success. A restored queue ends that run again, and must add nothing then.
+            let is_gone = exited >= incarnation || outcome.status == Status::Succeeded;
+            let root = LastRoot { incarnation, is_gone };
             closing::close_series(&term.state, root, &outcome).map_err(Error::cannot("close its reports"))
         })
         .await
