@@ -40,6 +40,8 @@ pub struct Jobs {
     finished: HashMap<String, Option<String>>,
     /// Those of them that the present root has told of. Word of their commands may still follow.
     told: BTreeSet<String>,
+    /// Those in which a `try` has caught a failure of any kind.
+    caught: BTreeSet<String>,
 }
 
 fn job_of(step: &str) -> &str {
@@ -65,6 +67,7 @@ impl Jobs {
                 self.told.insert(name.into());
                 self.finished.insert(name.into(), subgraph.map(String::from));
             }
+            "failure_caught" => self.caught.extend(event["job"].as_str().map(String::from)),
             "run_finished" if event["status"] == "failed" => {
                 let own = event["failures"].as_array().into_iter().flatten().filter(|it| it["kind"] == "own");
                 for step in subgraph.into_iter().chain(own.filter_map(|it| it["step"].as_str())) {
@@ -89,13 +92,15 @@ impl Jobs {
     pub fn statuses(&self, run: State) -> impl Iterator<Item = (&String, Status)> {
         self.begun.iter().map(move |(name, failed_commands)| {
             let failed = |step| (State::Failed, format!("`{step}` failed"));
+            let has_caught = self.caught.contains(name) || !failed_commands.is_empty();
             let (state, description) = match (self.finished.get(name), failed_commands.first()) {
-                (finished, caught) if run == State::Succeeded || finished == Some(&None) && caught.is_none() => {
+                (finished, _) if run == State::Succeeded || finished == Some(&None) && !has_caught => {
                     (State::Succeeded, "succeeded".into())
                 }
                 (Some(Some(step)), _) => failed(step),
                 _ if run.is_open() => (State::Running, "running".into()),
                 (_, Some(command)) => failed(command),
+                (Some(None), None) => (State::Failed, "a `try` in it has caught a failure".into()),
                 _ => (State::Stopped, "the run ended before this job did".into()),
             };
             (name, Status { state, description })

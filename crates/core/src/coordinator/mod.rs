@@ -337,6 +337,7 @@ impl Coordinator {
                 }
                 self.outbox.act(Action::Event(Event::SubgraphMoved { subgraph, engine, reason }));
             }
+            ToRoot::Caught { job } => self.outbox.act(Action::Event(Event::FailureCaught { job })),
             ToRoot::Outgrown { subgraph, path, sizes } => {
                 let ending = self.losses.charge_sizes(&subgraph, &path, sizes, self.now, self.settings.attempts);
                 ending.into_iter().for_each(|outcome| self.end_run(outcome));

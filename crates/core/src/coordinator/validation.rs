@@ -41,6 +41,7 @@ impl Coordinator {
             }
             ToRoot::Unwant { .. }
             | ToRoot::Moved { .. }
+            | ToRoot::Caught { .. }
             | ToRoot::Outgrown { .. }
             | ToRoot::Working(_)
             | ToRoot::Reached { .. }

@@ -9,8 +9,10 @@
 use super::{Execution, NodeId, Parent, Plans};
 use crate::checkpoints::{Checkpoint, End};
 use crate::plan::{Contents, PlanId, Step, bodies, reads};
+use crate::wire::ToRoot;
 use crate::{Action, Event};
 use offshoot_graph::{CommandOption, Op};
+use offshoot_treatment::Hidden;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -22,7 +24,7 @@ struct Job {
     has_failed: bool,
 }
 
-/// Empty except on the root.
+/// Empty except on the root, but for `caught`.
 #[derive(Default)]
 pub(crate) struct Jobs {
     /// Those that haven't succeeded.
@@ -30,6 +32,8 @@ pub(crate) struct Jobs {
     /// Those that have, though no commit says so.
     unsaved: Vec<String>,
     has_news: bool,
+    /// Those of whose caught failures this engine has told.
+    caught: BTreeSet<String>,
 }
 
 /// The steps of that one's bodies at any depth, as far as `enters` allows, and itself.
@@ -117,7 +121,7 @@ impl Jobs {
             }
         }
         open.retain(|name, _| with_commands.contains(name));
-        Self { open, unsaved: Vec::new(), has_news: true }
+        Self { open, has_news: true, ..Self::default() }
     }
 
     /// A step of the outermost frame is done, or a commit of that frame has been answered.
@@ -133,6 +137,7 @@ impl Jobs {
 
     /// On any engine: a step is done. The root hears of it at once if it may be a job's, inside a step of the outermost frame.
     pub(super) fn report_if_inner(execution: &mut Execution, id: NodeId) {
+        Self::report_if_caught(execution, id);
         let node = &execution.nodes[id];
         let is_inner = match &execution.frames[node.frame].parent {
             Parent::Guest(guest) => guest.place.name.is_empty(),
@@ -143,6 +148,23 @@ impl Jobs {
         };
         if is_inner && node.plan.standing > 1 && !node.step().node.label.is_empty() {
             execution.flush_at_once(id);
+        }
+    }
+
+    /// A caught failure cuts a stream short, or is listed by the step that gathers its `try`'s failures.
+    fn report_if_caught(execution: &mut Execution, id: NodeId) {
+        let node = &execution.nodes[id];
+        let lists_failures = || Hidden::of(&node.step().node.op) == Some(Hidden::Failures);
+        let mut heads = node.outs.iter().map(|&out| execution.streams.head(out));
+        if !heads.any(|head| matches!(head.end, End::Caught(_)) || head.offset > 0 && lists_failures()) {
+            return;
+        }
+        let job = execution.node_name(id).split(['/', '[']).next().unwrap_or_default().to_owned();
+        match execution.jobs.caught.insert(job.clone()) {
+            // A message to itself could come after the job's end.
+            true if execution.outbox.is_root() => execution.outbox.act(Action::Event(Event::FailureCaught { job })),
+            true => execution.outbox.tell_root(ToRoot::Caught { job }),
+            false => {}
         }
     }
 

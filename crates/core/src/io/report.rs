@@ -68,6 +68,10 @@ pub enum Event {
         usage: offshoot_graph::Usage,
         findings: Box<offshoot_graph::Findings<String>>,
     },
+    /// A `try` has caught one in this job. Each engine says so once, before the job has finished.
+    FailureCaught {
+        job: String,
+    },
     /// A name at the top of `main` or `finally` that has commands. Only a failure may yet be taken back.
     JobFinished {
         name: String,

@@ -564,6 +564,10 @@ pub(crate) enum ToRoot {
         from: EngineId,
         reason: MoveReason,
     },
+    /// A `try` has caught a failure in this job.
+    Caught {
+        job: String,
+    },
     /// It has passed so many of the sizes in its `memory`, and is about to get the next.
     Outgrown {
         subgraph: String,
@@ -695,10 +699,12 @@ pub(crate) enum ToRoot {
 impl ToRoot {
     /// Whether it must reach the root before word that its sender has finished, after which the root would ignore it.
     /// That word comes from the sender's parent, so this goes the same way. An `Unfreeze` must not overtake the
-    /// `Release` of the engines that moved, nor its own `Freeze`. Nor may word of a token overtake that token.
+    /// `Release` of the engines that moved, nor its own `Freeze`. Nor may word of a token overtake that token,
+    /// or a job's end overtake word of its caught failure.
     pub fn climbs_tree(&self) -> bool {
         matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
             || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. } | Self::Spend { .. } | Self::Withdraw(_))
+            || matches!(self, Self::Caught { .. })
     }
 }
 

@@ -60,3 +60,29 @@ fn a_finished_job_has_succeeded_when_anothers_failure_ends_the_run() {
         run.await_ending(Status::Failed);
     });
 }
+
+#[test]
+fn word_of_a_caught_failure_comes_before_its_job_is_over() {
+    let check = r#"if (exec(["cover", "prelude=9"]) | count()) > LEAST { fail("too low") }"#;
+    let shapes = [
+        "try { CHECK }",
+        "try { { CHECK } on engine() }",
+        "{ { let inner = try { CHECK }; inner.ok } on engine() } on engine()",
+        "range(3) | each(n => { let inner = try { if n == 1 { CHECK } }; inner.ok } on pool(size: 2))",
+        "{ let unread = try { CHECK }; 1 }",
+    ];
+    for (shape, (least, caught)) in shapes.iter().flat_map(|shape| [(shape, ("0", true)), (shape, ("999", false))]) {
+        let job = shape.replace("CHECK", &check.replace("LEAST", least));
+        story(&format!("let tests = {job}\nlet other = exec([\"other\", \"works_ms=9000\"])")).tell(|run| {
+            run.finish();
+            let word = |event: &Event| match event {
+                Event::FailureCaught { job } => Some(format!("caught {job}")),
+                Event::JobFinished { name, .. } => Some(name.clone()),
+                _ => None,
+            };
+            let mut words = Vec::from_iter(run.events().iter().filter_map(word).filter(|word| word != "other"));
+            words.dedup();
+            assert_eq!(words, ["caught tests", "tests"][usize::from(!caught)..], "{job}");
+        });
+    }
+}

@@ -71,6 +71,23 @@ fn no_job_is_green_for_a_caught_failure_or_a_namesake_and_none_stays_red_after_a
 }
 
 #[test]
+fn no_job_is_green_for_a_caught_failure_that_is_no_commands() {
+    let program = r#"
+        treatment main() {
+            let tests = try { if (sh("printf low") | text()) == "low" { fail("the coverage is too low") } }
+            if !tests.ok { fail("the tests failed") }
+        }"#;
+    let mut team = Team::new(Flavour::GitHub, program, NO_POLLS);
+    team.start(&[]);
+    let (commit, _) = team.push("main", &[]);
+    team.await_status(&commit, "web (main)", "failure");
+    let name = "web (main) / tests";
+    let last = || team.forge().statuses.get(&(commit.clone(), name.into()))?.last().cloned();
+    crate::support::eventually("its last status", || last().filter(|it| it["state"] != "pending"));
+    assert!(team.forge().statuses[&(commit.clone(), name.into())].iter().all(|it| it["state"] != "success"));
+}
+
+#[test]
 fn statuses_name_their_branch_heed_a_pause_follow_a_rename_and_come_once() {
     let mut team = Team::new(Flavour::GitLab, JOBS, NO_POLLS);
     team.start(&[]);

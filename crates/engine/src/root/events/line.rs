@@ -94,6 +94,9 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         tests: Option<offshoot_graph::Tests>,
     },
+    FailureCaught {
+        job: String,
+    },
     JobFinished {
         name: String,
         /// `succeeded` or `failed`.
@@ -167,6 +170,7 @@ impl From<Event> for Line {
             Event::EngineLost { engine, reason } => Self::EngineLost { engine, reason },
             Event::EngineFinished { engine } => Self::EngineFinished { engine },
             Event::SubgraphMoved { subgraph, engine, reason } => Self::SubgraphMoved { subgraph, engine, reason },
+            Event::FailureCaught { job } => Self::FailureCaught { job },
             Event::JobFinished { name, failed_step } => {
                 let outcome = if failed_step.is_some() { Status::Failed } else { Status::Succeeded };
                 Self::JobFinished { name, outcome, subgraph: failed_step }
