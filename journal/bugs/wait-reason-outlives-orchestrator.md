@@ -1,10 +1,11 @@
 # wait-reason-outlives-orchestrator
 
-Status: open
-Class: C
+Status: fixed
+Class: A
 Group: 14
-Summary: For a while after the orchestrator has gone, a run still gives its last reason for lacking an engine, such as that every host is full.
 
 - **Found by** a model, on 0.5.0, with [`page-says-no-run-waits`](page-says-no-run-waits.md).
-- **Cause.** By reading, a root keeps the orchestrator's last word, and so does a parked run's row. No fix was tried.
-- **Test.** `checks/open-bugs/tests/wait-reason-outlives-orchestrator`, which is expected to fail.
+- **How it showed.** After the orchestrator was killed, a run still said that every host was full.
+- **Cause.** A root kept the orchestrator's last word, and so did a parked run's row.
+- **Fix.** Both say that the orchestrator doesn't answer, for as long as their connection to it is broken. No decision rests on that.
+- **Test.** `lines::no_run_keeps_the_reason_that_an_orchestrator_gave_which_has_gone`.

@@ -144,6 +144,8 @@ pub enum Notice {
     GiveWay { engines: BTreeSet<EngineId>, keep: usize },
     /// These engines of the run hold the only room for an essential one, and would fit elsewhere.
     InTheWay { engines: Vec<EngineId> },
+    /// The connection to the orchestrator has broken, or is back. It changes only how a wait is explained.
+    Contact { is_lost: bool },
     /// Answers [`Order::Quiesce`], if it is sure that no command works on any engine that those roots ever had.
     Quiet,
 }

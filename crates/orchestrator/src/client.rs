@@ -181,11 +181,12 @@ impl Task {
         loop {
             let error = match within(STEP_TIME_MAX, self.greet()).await {
                 Ok((reader, writer)) => {
-                    failures = 0;
-                    match self.exchange(reader, writer, std::mem::take(&mut backlog)).await {
-                        Ok(()) => return,
-                        Err(error) => error,
+                    if std::mem::take(&mut failures) > 0 {
+                        (self.on_notice)(Notice::Contact { is_lost: false });
                     }
+                    let Err(error) = self.exchange(reader, writer, std::mem::take(&mut backlog)).await else { return };
+                    (self.on_notice)(Notice::Contact { is_lost: true });
+                    error
                 }
                 Err(error) => error,
             };

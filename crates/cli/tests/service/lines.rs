@@ -2,7 +2,7 @@
 
 use crate::approvals::await_waiting;
 use crate::replicas::with_shared;
-use crate::support::{Service, assert_contains, eventually};
+use crate::support::{Process, Service, assert_contains, eventually};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -63,6 +63,36 @@ fn serve_all(service: &mut Service, restart: impl FnOnce(&mut Service)) {
     order.sort();
     assert_eq!(order, ["a", "b", "c", "d", "e", "f", "holder"]);
     assert_eq!(service.read("f.cleaned"), "succeeded\n");
+}
+
+#[test]
+fn no_run_keeps_the_reason_that_an_orchestrator_gave_which_has_gone() {
+    let mut service = Service::stopped();
+    service.write("token", "0123456789abcdef");
+    let words = ["orchestrator", "--token-file=token", "--listen=127.0.0.1:0", "--warm=0"];
+    let (orchestrator, url) = Process::announced(&mut service.offshoot(&words));
+    let words = ["host", &url, "--scratch=only", "--engines=1"];
+    let _host = Process(service.offshoot(&words).env("OFFSHOOT_TOKEN", "0123456789abcdef").spawn().unwrap());
+    service.start(&["--orchestrator", &url, "--orchestrator-token-file=token"]);
+    let ask = |path: String| service.request(Method::GET, &path).send().unwrap().text().unwrap();
+    let await_word = |id: &str, words: &str| {
+        let says = |part| ask(format!("/v1/runs/{id}{part}")).contains(words);
+        eventually(words, || (says("") || says("/status")).then_some(()));
+    };
+    let mut ids = vec![submit(&service, "holder", json!({}))];
+    eventually("the first command", || service.path("order").exists().then_some(()));
+    for name in ["a", "b"] {
+        ids.push(submit(&service, name, json!({})));
+        await_word(&ids[ids.len() - 1], "is full");
+    }
+    park_behind_two(&service, &mut ids);
+    let parked = submit(&service, "e", json!({}));
+    await_waiting(&service, &parked);
+    drop(orchestrator);
+    [&ids[1], &parked].iter().for_each(|id| await_word(id, "the orchestrator doesn't answer"));
+    ids.push(parked);
+    ids.iter().for_each(|id| _ = service.order(id, "cancel", 200));
+    ids.iter().for_each(|id| _ = service.expect(id, "cancelled"));
 }
 
 #[test]

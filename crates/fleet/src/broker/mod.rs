@@ -56,6 +56,8 @@ pub struct Broker {
     overloaded_at: Option<Duration>,
     /// As in [`Self::carry_wait_over`].
     carried_wait: Option<(Needs, Duration)>,
+    /// What the orchestrator last said of a shortage may no longer hold.
+    is_out_of_contact: bool,
     clock: Clock,
     now: Duration,
     /// Whether anything has happened since the last plan.
@@ -81,6 +83,7 @@ impl Broker {
             quiet_time,
             overloaded_at: None,
             carried_wait: None,
+            is_out_of_contact: false,
             clock: Clock::default(),
             now: Duration::ZERO,
             stale: false,
@@ -275,6 +278,7 @@ impl Broker {
             Notice::Reclaim { among, up_to } => self.reclaim(among, up_to),
             Notice::GiveWay { engines, keep } => self.give_way(&engines, keep),
             Notice::InTheWay { engines } => self.step_aside(&engines),
+            Notice::Contact { is_lost } => self.is_out_of_contact = is_lost,
             Notice::Quiet => {}
         }
     }
@@ -369,9 +373,13 @@ impl Broker {
         let held = held.map(|want| (want, "it will get one when its inputs are about to come".to_owned()));
         let waking =
             self.waking.held_wants().map(|want| (want, "it waits for the machine that has its commands".to_owned()));
+        let explain = |want: &Want| match self.is_out_of_contact && self.shortage(&want.needs).is_some() {
+            true => "the orchestrator doesn't answer".to_owned(),
+            false => self.explain(want),
+        };
         self.allocations
             .waiting()
-            .map(|allocation| (&allocation.want, self.explain(&allocation.want)))
+            .map(move |allocation| (&allocation.want, explain(&allocation.want)))
             .chain(held)
             .chain(waking)
     }

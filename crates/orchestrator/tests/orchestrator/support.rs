@@ -115,7 +115,12 @@ impl Run {
     }
 
     pub async fn next(&mut self) -> Notice {
-        tokio::time::timeout(WAIT_MAX, self.notices.recv()).await.expect("no notice came").unwrap()
+        loop {
+            match tokio::time::timeout(WAIT_MAX, self.notices.recv()).await.expect("no notice came").unwrap() {
+                Notice::Contact { .. } => {}
+                notice => return notice,
+            }
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use offshoot_run::KeptTurn;
 use serde_json::json;
 use std::io::ErrorKind::PermissionDenied;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -67,6 +68,14 @@ pub fn describe(parked: Option<&Parked>, approvals: (String, f64), now: f64) -> 
         // A change in these words tells of an answer.
         (waits_for, until) if !waits_for.is_empty() => (waits_for, until.min(timeout_at)),
         _ => (format!("{}: {}", lack.needs, lack.reason).replace('\0', ""), timeout_at),
+    }
+}
+
+/// What the orchestrator had said as the run was parked may no longer hold.
+pub fn drop_last_reason(Row { run, turn, .. }: &mut Row) {
+    let Some(lacked) = turn.as_ref().map(|turn| format!("{}: ", turn.needs)) else { return };
+    if let Some(words) = run.waits_for.as_mut().filter(|words| words.starts_with(&lacked)) {
+        *words = lacked + "the orchestrator doesn't answer";
     }
 }
 
@@ -140,7 +149,9 @@ pub async fn keep_reporting(queue: Arc<Queue>, mut client: ParkedClient) {
         let lines = queue.database.read(count).await.unwrap_or_default();
         let pause = if lines.is_empty() { IDLE_PERIOD } else { REPORT_PERIOD.max(began.elapsed() * COUNTING_SHARE) };
         if std::mem::replace(&mut has_reported_any, !lines.is_empty()) || !lines.is_empty() {
-            let calls = match client.report(service.clone(), lines.iter().map(|it| it.0.clone()).collect()).await {
+            let answer = client.report(service.clone(), lines.iter().map(|it| it.0.clone()).collect()).await;
+            queue.are_lines_unheard.store(answer.is_err() && !lines.is_empty(), Ordering::Relaxed);
+            let calls = match answer {
                 Ok(calls) => calls,
                 // Their roots can queue there, or fail by name.
                 Err(error) if error.kind() == PermissionDenied => {

@@ -133,6 +133,8 @@ pub struct Queue {
     has_unanswered_claims: AtomicBool,
     /// Runs were queued at the last look.
     has_backlog: AtomicBool,
+    /// The orchestrator didn't answer the last report of the [`lines`].
+    are_lines_unheard: AtomicBool,
     /// Of new roots, unless hosts run them.
     pace: Option<Pace>,
     starts: Semaphore,
@@ -214,6 +216,7 @@ impl Queue {
             dispatch: Notify::new(),
             has_unanswered_claims: AtomicBool::new(false),
             has_backlog: AtomicBool::new(false),
+            are_lines_unheard: AtomicBool::new(false),
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             new_ids: Default::default(),
             sightings: Default::default(),
@@ -715,6 +718,9 @@ impl Queue {
             let (queue, is_full) = (self.clone(), self.room.is_full().await);
             let explain = move |db: &dyn Db| reasons::explain(db, &mut rows, &queue.options, is_full).map(|()| rows);
             rows = self.database.read(explain).await?;
+        }
+        if self.are_lines_unheard.load(Ordering::Relaxed) {
+            rows.iter_mut().for_each(lines::drop_last_reason);
         }
         Ok(rows.into_iter().map(|row| self.located(row).run).collect())
     }
