@@ -1,4 +1,4 @@
-"""Six jobs of about 9 s on pools of 8. Each command sleeps, and gives too much random data to be settled."""
+"""Seven jobs of about 9 s on pools of 8. Each command sleeps, and gives too much random data to be settled."""
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -119,6 +119,18 @@ def shuffle(job: Job) -> None:
     job.end(lets, "takers.files", results)
 
 
+def own_files(job: Job) -> None:
+    """The main job: each taker filters the files of two makers out of those of all."""
+    made = [job.add(f"makers.{n}", 1) for n in range(32)]
+    results = [job.add(f"takers.{to}", 1.5, [made[to], made[to + 16]]) for to in range(16)]
+    mine = ', files: makers.files | filter(f => f.path == "makers.{n}@0" || f.path == "makers.{n + 16}@0")'
+    lets = [
+        f"let makers = {pooled('range(32)', job.step('makers', 1, '.{n}'))}",
+        f"let takers = {pooled('range(16)', job.step('takers', 1.5, '.{n}', mine))}",
+    ]
+    job.end(lets, "takers.files", results)
+
+
 SHAPES: dict[str, Callable[[Job], None]] = {
     "pack": map_then_pack,
     "pack-after": map_then_pack_after,
@@ -126,6 +138,7 @@ SHAPES: dict[str, Callable[[Job], None]] = {
     "tree": tree,
     "shards": shards,
     "shuffle": shuffle,
+    "own-files": own_files,
 }
 
 

@@ -294,8 +294,9 @@ impl Execution {
                     }
                     Next::End => (vec![Input::End], vec![self.streams.pos(reader)]),
                     Next::Pieces(mut pieces) => {
-                        // Only between two files can it catch up, or have a state.
-                        if self.deferred_files(id).is_some()
+                        // Only between two files can it catch up, have a state, or pass over a file whose data is lost.
+                        let may_meet_holes = self.streams.has_references(self.streams.stream_of(reader));
+                        if (self.deferred_files(id).is_some() || may_meet_holes && self.builtin(id).sifter.is_some())
                             && let Some(last) = pieces.iter().rposition(|(piece, _)| *piece == Piece::FileEnd)
                         {
                             pieces.truncate(last + 1);

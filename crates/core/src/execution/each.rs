@@ -4,6 +4,7 @@
 //! that wait only for a slow reader downstream are held back. The node checkpoints between items and puts a barrier in
 //! its outputs there, so that redoing one item takes nothing downstream further back.
 
+mod editions;
 mod gathering;
 mod homing;
 mod joining;
@@ -18,12 +19,15 @@ mod parking;
 pub(super) mod ranking;
 mod remaking;
 mod settling;
+mod sifts;
 mod splitting;
 mod stitching;
 mod stopping;
 mod stowage;
 mod transcript;
+mod wanting;
 
+pub(super) use editions::{Editor, Lack};
 pub(super) use keeping::{Ended, Keeper};
 pub(super) use stitching::Stitcher;
 
@@ -86,6 +90,7 @@ pub(crate) struct Each {
     head_outs: Vec<Pos>,
     /// Readers that keep the outer connections whole for items that have yet to start.
     keepers: Vec<ReaderId>,
+    editions: editions::Editions,
     /// The sinks of joined items, which are acknowledged with the node's own group.
     sinks: Cut,
     /// The head at the last checkpoint.
@@ -258,6 +263,7 @@ impl Execution {
             dropped_from: None,
             head_outs: node.outs.iter().map(|&out| self.streams.head(out)).collect(),
             keepers,
+            editions: editions::Editions::of(self, id, body),
             sinks: Cut::new(),
             checkpointed: head,
             rereads: 0,
@@ -275,12 +281,13 @@ impl Execution {
         }
     }
 
-    pub(super) fn halt_each(&mut self, id: NodeId, each: Each) {
+    pub(super) fn halt_each(&mut self, id: NodeId, mut each: Each) {
         self.keeping_eaches.remove(&id);
         each.links.into_iter().for_each(|links| self.drop_links(id, *links));
         // The last first, or a queued item would get the turn of the one before it.
         let items = each.lineage.into_items().chain(each.items.0);
         items.rev().for_each(|item| self.drop_item(id, item));
+        each.editions.close(self, id);
         each.keepers.into_iter().for_each(|keeper| self.remove_reader(keeper));
         self.end_freeze(id);
     }
@@ -317,6 +324,9 @@ impl Execution {
         if let Some((_, outcome)) = self.each(id).failed_item.take() {
             return self.hold_for_item(id, *outcome);
         }
+        if !Editor::review_all(self, id) {
+            return;
+        }
         if self.is_linked(id) {
             self.split_items(id);
             self.run_links(id);
@@ -344,7 +354,7 @@ impl Execution {
     }
 
     fn finish_each(&mut self, id: NodeId) {
-        if Keeper::of(self, id).stays_for_last_items() {
+        if !self.each(id).editions.are_compared() || Keeper::of(self, id).stays_for_last_items() {
             return;
         }
         let read = self.streams.pos(self.items_reader(id)).end;
@@ -509,6 +519,7 @@ impl Execution {
             || each.stopping
             || each.links.is_some()
             || !is_outer_settled
+            || !each.editions.are_compared()
             || !each.sinks.is_empty()
             || each.has_failed()
         {

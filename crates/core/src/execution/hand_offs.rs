@@ -127,7 +127,11 @@ impl Execution {
             }
             Event::Dequeued(hand_off) => self.follow_queueing(hand_off),
             Event::MayRecall(hand_off) => self.consider_recall(hand_off),
-            Event::Unplaced(hand_off) => self.unplace(self.hand_offs[hand_off]),
+            Event::Unplaced(hand_off) => {
+                let id = self.hand_offs[hand_off];
+                self.unplace(id);
+                self.nodes[id].inputs().iter().for_each(|&input| self.streams.warn_of_holes(input));
+            }
             Event::Placed(hand_off) => {
                 let id = self.hand_offs[hand_off];
                 self.scope(id).site = Site::Away;

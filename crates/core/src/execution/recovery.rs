@@ -1,6 +1,6 @@
 //! Puts a node at a checkpoint: one that it was started with, or an earlier one of its own.
 
-use super::each::Keeper;
+use super::each::{Editor, Keeper};
 use super::{Event, NodeId, State};
 use crate::checkpoints::{self, Checkpoint, Pos};
 use crate::execution::Execution;
@@ -209,6 +209,7 @@ impl Execution {
             node.outs.iter().for_each(|&out| self.streams.keep_whole(out));
             self.keep_finished_attempt(id);
         }
+        self.nodes[id].outs.clone().into_iter().for_each(|out| _ = Editor::keep_editions(self, out));
         self.go_back(id, Going::ToReplay, |checkpoint| checkpoint.outs[port].offset <= offset);
     }
 

@@ -1,7 +1,7 @@
 //! Gives each task, and each event of the parts below, to the code that handles it.
 
 use super::agenda::{Deferred, Task};
-use super::each::Keeper;
+use super::each::{Editor, Keeper, Lack};
 use super::{Consumer, Event, Execution, Producer};
 use crate::streams::{self, Backlog, StreamId};
 use crate::wire::{FromRoot, ToRoot};
@@ -143,7 +143,15 @@ impl Execution {
             Claimed(engine) => self.placement.note_holder(engine),
             Stranded(reader) => {
                 if let Some(&Consumer::Node(node)) = self.consumers.get(reader) {
-                    self.give_up_copy(node);
+                    match self.spare_copy_of(node) {
+                        Some(copy) => self.give_up_copy(copy),
+                        None => Editor::strand(self, node, Lack::Sure),
+                    }
+                }
+            }
+            Holed(stream) => {
+                if let Some(&Producer::Node(node)) = self.producers.get(stream) {
+                    Editor::strand(self, node, Lack::Likely);
                 }
             }
             Refused(peer, why) => self.events.push_back(Event::Refused(peer, why)),

@@ -92,7 +92,7 @@ pub(super) struct Stretch {
     pub end: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Page {
     pub id: u64,
     /// Of the pieces that were written.
@@ -223,6 +223,14 @@ fn clip(cells: &mut VecDeque<Cell>, to: Pos) -> u64 {
 }
 
 impl Buffer {
+    /// `id_of` gives each page's id in the copy, by its own and whether it is saved. One that isn't stays in memory.
+    pub fn copy(&self, mut id_of: impl FnMut(u64, bool) -> u64) -> Self {
+        let page = |it: &Page| Page { id: id_of(it.id, it.saved), loading: false, ..it.clone() };
+        let mut copy = Self { pages: self.pages.iter().map(page).collect(), cells: self.cells.clone(), ..*self };
+        (0..self.pages.len()).filter(|&at| self.pages[at].saved).for_each(|at| _ = copy.unload(at));
+        copy
+    }
+
     pub fn memory(&self) -> u64 {
         self.loose_bytes + self.paged_bytes
     }

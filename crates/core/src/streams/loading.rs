@@ -54,12 +54,13 @@ impl Streams {
         let bytes = ranges.iter().map(|range| range.end - range.start).sum::<u64>().max(1);
         let room = if is_partial { bytes } else { self.limits.page_bytes };
         while self.spool.loads.bytes == 0 && !self.has_room_to_load(room) && self.unload_some(Duration::ZERO) {}
-        if self.spool.loads.bytes > 0 && !self.has_room_to_load(room) {
+        let is_read_for_another = self.spool.is_busy(self.streams[id].buffer.pages[at].id);
+        if is_read_for_another || self.spool.loads.bytes > 0 && !self.has_room_to_load(room) {
             return self.spool.wait_for_memory(id);
         }
         let page = &mut self.streams[id].buffer.pages[at];
         page.loading = true;
-        self.spool.begin_read(page.id);
+        self.spool.begin_read(page.id, id);
         self.spool.loads.bytes += bytes;
         self.spool.loads.by_page.insert(page.id, Load { stretches, is_partial, bytes });
         self.outbox.act(Action::ReadPage { page: page.id, part: PagePart::new(ranges) });

@@ -13,6 +13,7 @@ mod buffer;
 mod catalogue;
 mod crowds;
 mod downloads;
+mod editions;
 mod errands;
 mod firmness;
 mod fleeting;
@@ -38,6 +39,8 @@ mod windows;
 mod withholding;
 
 pub(crate) use buffer::Part;
+pub(crate) use catalogue::{Changes, Origin};
+pub(crate) use editions::Listing;
 pub(crate) use errands::Errand;
 pub(crate) use reading::Next;
 pub(crate) use references::Reading;
@@ -81,8 +84,10 @@ pub(crate) enum Event {
     RolledBack(ReaderId),
     /// A reader needs the local producer's data again from this offset.
     Missing(StreamId, u64),
-    /// A dispensable reader wants data that is gone.
+    /// A dispensable reader, or one of an edition, wants data that is gone.
     Stranded(ReaderId),
+    /// A local producer's data is lost before its readers have had it.
+    Holed(StreamId),
     /// A reader needs data from a producer that had finished on another engine.
     SourceNeeded(StreamId),
     /// The consumers of the stream's senders may have to be told where it is.

@@ -31,9 +31,13 @@ impl Stream {
         self.barriers.get(self.barriers.partition_point(|barrier| barrier.offset <= offset)).copied()
     }
 
+    pub(super) fn next_barrier(&self, offset: u64) -> u64 {
+        self.barrier_after(offset).map_or(u64::MAX, |barrier| barrier.offset)
+    }
+
     /// The furthest that one look from `offset` may go.
     pub(super) fn end_of_look(&self, offset: u64) -> u64 {
-        self.barrier_after(offset).map_or(u64::MAX, |barrier| barrier.offset).min(self.end_of_attempt(offset))
+        self.next_barrier(offset).min(self.end_of_attempt(offset))
     }
 
     /// How far the data at `offset` may be read, as that of one attempt.

@@ -272,6 +272,7 @@ impl Streams {
         let is_flowing = stream.inbound.as_ref().is_some_and(|inbound| inbound.channel.is_some());
         let unread = dropped.into_iter().find(|gap| gap.end.offset > pin).map(|gap| gap.start);
         stream.stall.overflows += u32::from(has_overflowed && unread.is_some());
+        self.events.extend((unread.is_some() && stream.inbound.is_none()).then_some(Event::Holed(id)));
         if let Some(start) = unread.filter(|_| is_flowing) {
             self.close_channel(id);
             self.truncate(id, self.streams[id].marks.stamp(start));

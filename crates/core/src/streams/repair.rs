@@ -189,7 +189,7 @@ impl Streams {
             self.streams[id].missed_since.take_if(|since| self.now < *since + RESTART_PATIENCE);
             return;
         };
-        if self.readers[reader].is_dispensable {
+        if self.readers[reader].is_dispensable || self.streams[id].is_edition {
             return self.events.push_back(Event::Stranded(reader));
         }
         if self.may_go_unneeded(id) {
@@ -300,6 +300,20 @@ impl Streams {
             if sought && reader.pos.is_past(offset) {
                 self.roll_back_reader(reader_id, offset);
             }
+        }
+    }
+
+    /// Has the reader's step go back to the start, whatever the stream holds.
+    pub fn send_back(&mut self, id: ReaderId) {
+        self.roll_back_reader(id, 0);
+    }
+
+    /// The same, unless it has taken nothing, or has yet to say where it is.
+    pub fn send_back_if_begun(&mut self, id: ReaderId) {
+        let reader = &self.readers[id];
+        let sought = matches!(reader.mode, Mode::Active | Mode::Stopped) || reader.rolled_back.is_some();
+        if sought && reader.pos.is_past(0) {
+            self.send_back(id);
         }
     }
 

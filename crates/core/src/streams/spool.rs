@@ -27,8 +27,10 @@ const PASSED_BARRIERS_MAX: usize = 64;
 
 #[derive(Debug)]
 struct Record {
-    /// `None` once it is dropped, while a write or a read is still under way.
+    /// The last to write or read it. `None` once it is dropped, while that is still under way.
     stream: Option<StreamId>,
+    /// How many [editions](super::editions) have it too.
+    sharers: u32,
     start: u64,
     bytes: u64,
     busy: bool,
@@ -78,8 +80,19 @@ impl Spool {
         }
     }
 
-    pub(super) fn begin_read(&mut self, page: u64) {
-        self.pages.get_mut(&page).expect("a saved page has a record").busy = true;
+    pub(super) fn begin_read(&mut self, page: u64, id: StreamId) {
+        let record = self.pages.get_mut(&page).expect("a saved page has a record");
+        (record.stream, record.busy) = (Some(id), true);
+    }
+
+    pub(super) fn is_busy(&self, page: u64) -> bool {
+        self.pages[&page].busy
+    }
+
+    /// One more buffer has the saved page.
+    pub(super) fn share(&mut self, page: u64) -> u64 {
+        self.pages.get_mut(&page).expect("a saved page has a record").sharers += 1;
+        page
     }
 
     /// Has the stream served again when a page has been written or read.
@@ -210,6 +223,7 @@ impl Streams {
     pub(super) fn drop_pages(&mut self) {
         while let Some(page) = self.spool.dropped.pop() {
             match self.spool.pages.get_mut(&page) {
+                Some(record) if record.sharers > 0 => record.sharers -= 1,
                 Some(record) if record.busy => record.stream = None,
                 Some(_) => self.free_page(page),
                 None => {}
@@ -285,7 +299,7 @@ impl Streams {
         let pieces = buffer.begin_page(page, page_bytes);
         let start = buffer.pages.back().expect("it was just added").start.offset;
         let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
-        self.spool.pages.insert(page, Record { stream: Some(id), start, bytes, busy: true });
+        self.spool.pages.insert(page, Record { stream: Some(id), sharers: 0, start, bytes, busy: true });
         self.spool.bytes += bytes;
         self.outbox.act(Action::WritePage { page, pieces });
         self.account(id);
@@ -362,7 +376,9 @@ impl Streams {
             return None;
         };
         let start = record.start;
-        let at = self.streams[id].buffer.pages.partition_point(|other| other.start.offset < start);
+        let pages = &self.streams.get(id)?.buffer.pages;
+        let at = pages.partition_point(|other| other.start.offset < start);
+        pages.get(at).filter(|it| it.id == page)?;
         self.touch(id);
         Some((id, at))
     }

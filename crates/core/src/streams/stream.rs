@@ -75,10 +75,12 @@ pub(super) struct Stream {
     /// Whether it is made from a source whose old data is dropped.
     pub is_endless: bool,
     pub is_download: bool,
+    /// See [`super::editions`].
+    pub is_edition: bool,
     /// Whether it names uploads that a store may drop, so that no copy of it can stand for its producer.
-    is_perishable: bool,
+    pub is_perishable: bool,
     /// Whether it is that only if it is a locator.
-    is_one_piece: bool,
+    pub is_one_piece: bool,
     /// Whether some have expired, which its next seek must say.
     pub has_perished: bool,
     /// The rank up to which its data is settled.
@@ -249,8 +251,15 @@ impl Reader {
 
 impl Stream {
     pub fn new(wire: &Wire, window: u64) -> Self {
-        let mut stream = Self {
-            shape: wire.shape.clone(),
+        let mut stream = Self::blank(wire.shape.clone(), window);
+        stream.describe(wire);
+        stream
+    }
+
+    pub fn blank(shape: Arc<Shape>, window: u64) -> Self {
+        Self {
+            retained: matches!(*shape, Shape::Block(_)),
+            shape,
             inbound: None,
             readers: Vec::new(),
             head: Pos::START,
@@ -267,6 +276,7 @@ impl Stream {
             is_from_search: false,
             is_endless: false,
             is_download: false,
+            is_edition: false,
             is_perishable: false,
             is_one_piece: false,
             has_perished: false,
@@ -279,7 +289,6 @@ impl Stream {
             began_at: None,
             has_costly_readers: false,
             remaking: Remaking::Cheap,
-            retained: matches!(*wire.shape, Shape::Block(_)),
             deposit: Deposit::None,
             direct: true,
             opened: false,
@@ -311,9 +320,7 @@ impl Stream {
             stall: Stall::default(),
             queued: false,
             announcing: false,
-        };
-        stream.describe(wire);
-        stream
+        }
     }
 
     pub fn may_name_uploads(&self) -> bool {

@@ -10,15 +10,20 @@ pub(crate) struct Trace {
     name: ChunkName,
     span: Span,
     shared: bool,
+    is_parcel: bool,
 }
 
 impl Trace {
     pub fn of(reference: &Reference) -> Self {
-        Self { name: reference.name, span: reference.span, shared: reference.shared }
+        Self { name: reference.name, span: reference.span, shared: reference.shared, is_parcel: reference.is_parcel }
     }
 
     pub fn name(self) -> ChunkName {
         self.name
+    }
+
+    pub fn is_parcel(self) -> bool {
+        self.is_parcel
     }
 }
 

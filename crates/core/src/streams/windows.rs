@@ -71,7 +71,8 @@ impl Streams {
             || !stream.is_block() && stream.readers.iter().any(|&reader| self.readers[reader].sender.is_some());
         let started =
             pulling || (stream.inbound.is_none() && (stream.head.offset > self.limits.window_bytes_min || serving()));
-        let unread = self.lag(id);
+        // An edition is a copy of what has been counted, and has no producer to hold back.
+        let unread = if stream.is_edition { 0 } else { self.lag(id) };
         // What is on its way to another engine is in memory, even if the stream has ended and its pages are on disk.
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
         let producing = if stream.inbound.is_none() { flowing } else { 0 };

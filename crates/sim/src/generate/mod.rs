@@ -13,6 +13,7 @@ mod hoarding;
 mod linking;
 mod nesting;
 mod output_pipes;
+mod packing;
 mod restarts;
 mod results;
 mod scope;
@@ -20,6 +21,8 @@ mod searches;
 mod sharing;
 mod sizes;
 mod steps;
+
+pub use packing::{Packing, packing};
 
 use crate::dice::Dice;
 use clap::ValueEnum;

@@ -10,6 +10,7 @@ mod critical_paths;
 mod depth;
 mod discarded;
 mod dormancy;
+mod editions;
 mod endings;
 mod engines;
 mod feeding;

@@ -21,6 +21,11 @@ pub(super) fn is_full(execution: &Execution) -> bool {
     execution.budget.lineage.bytes() > share(execution)
 }
 
+/// Whether it is well short of where chunks begin to come home.
+pub(super) fn is_far_from_full(execution: &Execution) -> bool {
+    execution.budget.lineage.bytes() < share(execution) / 3
+}
+
 /// Joins wait only between items, and one item may give any number of chunks. It then gets no transcript.
 pub(super) fn is_overrun(execution: &Execution) -> bool {
     execution.budget.lineage.bytes() > share(execution) * 3 / 2

@@ -1,5 +1,6 @@
 //! Copies the head item's outputs to the node's own, and moves on to the next item.
 
+use super::editions::{Editor, origin_of};
 use super::homing::Homing;
 use super::lineage::Record;
 use super::remaking::Remaker;
@@ -246,7 +247,9 @@ impl Execution {
     fn retire(&mut self, id: NodeId) {
         let is_firm = self.is_item_firm(id, self.head_item(id));
         let checkpoint = self.head_item(id).done.clone().expect("it is done");
-        self.witness_outer(id, &checkpoint);
+        let on_editions = Editor::note_joined(self, id);
+        self.witness_outer_but(id, &checkpoint, &on_editions);
+        self.note_origins(id, &checkpoint);
         let frame = self.head_item(id).frame;
         Stitcher::of(self, id).end_item(frame);
         let head_outs: Vec<Pos> = self.nodes[id].outs.iter().map(|&out| self.streams.head(out)).collect();
@@ -279,8 +282,29 @@ impl Execution {
 
     /// `checkpoint` is an item's last. One that was skipped has read nothing.
     pub(super) fn witness_outer(&mut self, id: NodeId, checkpoint: &Checkpoint) {
-        let witnesses = self.nodes[id].inputs()[1..].to_vec();
-        witnesses.into_iter().rev().zip(checkpoint.ins.iter().rev()).for_each(|(it, &seen)| self.witness(it, seen));
+        self.witness_outer_but(id, checkpoint, &[]);
+    }
+
+    fn witness_outer_but(&mut self, id: NodeId, checkpoint: &Checkpoint, left_out: &[usize]) {
+        let seen = (1..self.nodes[id].inputs().len()).rev().zip(checkpoint.ins.iter().rev());
+        for (input, &seen) in seen.filter(|(input, _)| !left_out.contains(input)) {
+            self.witness(self.nodes[id].inputs()[input], seen);
+        }
+    }
+
+    /// Tells the outputs which attempt at the head item they have just been given, for their [editions](super::editions).
+    fn note_origins(&mut self, id: NodeId, last: &Checkpoint) {
+        let (contents, is_linked) = (self.nodes[id].step().contents, self.is_linked(id));
+        if !contents.has(Contents::HAND_OFF) || contents.has(Contents::ONCE) || is_linked {
+            return;
+        }
+        for port in 0..self.nodes[id].outs.len() {
+            let (out, each) = (self.nodes[id].outs[port], self.each(id));
+            let (head, start) = (each.head, each.head_outs[port].offset);
+            if last.outs[port].end == End::Full && start + last.outs[port].offset == self.streams.head(out).offset {
+                self.streams.note_origin(out, start, || origin_of(head, last, port));
+            }
+        }
     }
 
     /// Works out anew what the joined linked items have left in the node, once some are no longer joined.

@@ -1,9 +1,11 @@
 //! Keeps the [lineage](super::lineage) of an `each`, while the node runs and after its end, and takes the node back along it.
 
+use super::editions::{Editions, Editor};
 use super::homing::{self, Homing};
 use super::lineage::{Lineage, Need, Record, Seed};
 use super::remaking::Remaker;
 use super::transcript::Transcript;
+use super::wanting::keeps_all_records;
 use super::{Each, Item, Stitcher};
 use crate::Time;
 use crate::checkpoints::{End, Pos, Stamp};
@@ -35,6 +37,14 @@ pub(in crate::execution) struct Ended {
     head_outs: Vec<Pos>,
     joined: Provenance,
     acknowledged: u64,
+    editions: Editions,
+}
+
+impl Ended {
+    /// Whether it may yet start an item again that filters an outer stream.
+    pub(super) fn may_sift(&self) -> bool {
+        !self.editions.is_empty() && self.lineage.len() > 0
+    }
 }
 
 pub(super) fn lineage_of(node: &mut Node) -> Option<&mut Lineage> {
@@ -53,8 +63,8 @@ impl Each {
 
 /// For one node.
 pub(in crate::execution) struct Keeper<'a> {
-    execution: &'a mut Execution,
-    id: NodeId,
+    pub(super) execution: &'a mut Execution,
+    pub(super) id: NodeId,
 }
 
 impl<'a> Keeper<'a> {
@@ -109,7 +119,7 @@ impl<'a> Keeper<'a> {
     }
 
     /// With the head, and where its outputs begin.
-    fn lineage(&self) -> Option<(&Lineage, u64, &[Pos])> {
+    pub(super) fn lineage(&self) -> Option<(&Lineage, u64, &[Pos])> {
         let node = &self.execution.nodes[self.id];
         match &node.state {
             State::Each(each) => Some((&each.lineage, each.head, &each.head_outs)),
@@ -151,7 +161,8 @@ impl<'a> Keeper<'a> {
 
     fn rest_oldest(&mut self) {
         let (execution, id) = (&mut *self.execution, self.id);
-        if let Some(item) = execution.each(id).lineage.pop_traceless() {
+        let keeps_all = keeps_all_records(execution, id);
+        if let Some(item) = (!keeps_all).then(|| execution.each(id).lineage.pop_traceless()).flatten() {
             return self.drop_live(item);
         }
         let is_cheap = execution.streams.is_cheap(execution.streams.stream_of(execution.items_reader(id)));
@@ -193,6 +204,7 @@ impl<'a> Keeper<'a> {
             let may_remake = !node.step().contents.has(Contents::ONCE);
             match need {
                 _ if must_go => {}
+                Need::None if keeps_all_records(execution, id) => break,
                 Need::None => {}
                 Need::Unread { port, offset } if is_full && may_remake => {
                     execution.streams.ask_again_from(node.outs[port], offset);
@@ -259,7 +271,13 @@ impl<'a> Keeper<'a> {
         let has_read_all = self.execution.streams.pos(self.execution.items_reader(self.id)).end == End::Full;
         let each = self.each();
         let is_plain = has_read_all && each.items.is_empty() && each.sinks.is_empty() && !each.has_failed();
-        self.review(!is_plain);
+        if !is_plain {
+            self.review(true);
+            return None;
+        }
+        let mut editions = std::mem::take(&mut self.each().editions);
+        editions.close(self.execution, self.id);
+        self.review(false);
         let each = self.each();
         let Each { body, width, head, joined, acknowledged, .. } = *each;
         (each.lineage.len() > 0).then(|| {
@@ -273,6 +291,7 @@ impl<'a> Keeper<'a> {
                 head_outs: each.head_outs.clone(),
                 joined,
                 acknowledged,
+                editions,
             })
         })
     }
@@ -292,16 +311,17 @@ impl<'a> Keeper<'a> {
     /// Has a finished node run again, with all of its items joined.
     fn revive(&mut self) {
         let Some(ended) = self.execution.nodes[self.id].ended_each.take() else { return };
-        let Ended { lineage, body, width, args, head, head_outs, joined, acknowledged } = *ended;
+        let Ended { lineage, body, width, args, head, head_outs, joined, acknowledged, editions } = *ended;
         self.execution.set_done(self.id, false);
         self.execution.nodes[self.id].charge.set(own_bytes(&args));
         let each = self.execution.new_each(self.id, body, width, args);
-        let each = Each { lineage, head, front: head, head_outs, joined, acknowledged, exhausted: true, ..each };
+        let each =
+            Each { lineage, head, front: head, head_outs, joined, acknowledged, editions, exhausted: true, ..each };
         self.execution.nodes[self.id].state = State::Each(Box::new(each));
     }
 
     /// As far as this engine knows, with a commit that is under way.
-    fn committed_items(&self) -> u64 {
+    pub(super) fn committed_items(&self) -> u64 {
         let committed = self.execution.checkpoints.committed(&self.execution.node_path(self.id));
         committed.and_then(|it| it.joined_items()).map_or(0, |(head, _)| head)
     }
@@ -312,6 +332,7 @@ impl<'a> Keeper<'a> {
         let first = head - lineage.len();
         let committed = self.committed_items().saturating_sub(first);
         let joined = lineage.count_before_maker(names, committed).map(|count| first + count);
+        self.want_where(|transcript| transcript.has_any_of(names));
         match (joined, &self.execution.nodes[self.id].state) {
             (Some(number), _) => self.rejoin(number),
             (None, State::Each(each)) if each.links.is_none() && !each.stopping => {
@@ -342,7 +363,11 @@ impl<'a> Keeper<'a> {
             None => (head - lineage.len(), lineage.count_up_to(port, offset)),
         };
         let before = kept + u64::from(head_outs[port].offset <= offset);
+        // Only inside an item can there be a hole.
+        let is_inside = head_outs[port].offset != offset && !lineage.has_start_at(port, offset);
         if before > 0 {
+            let item = self.kept_item(first + before - 1).filter(|_| is_inside);
+            item.and_then(|it| it.transcripts.get_mut(port)).into_iter().for_each(Transcript::want);
             self.rejoin(first + before - 1);
         }
         before > 0
@@ -352,6 +377,8 @@ impl<'a> Keeper<'a> {
     pub(super) fn rejoin(&mut self, number: u64) {
         self.revive();
         let (execution, id) = (&mut *self.execution, self.id);
+        let outs = execution.nodes[id].outs.clone().into_iter();
+        let may_have_holes = Vec::from_iter(outs.map(|out| Editor::keep_editions(execution, out)));
         execution.renew_stamp(id);
         let each = execution.each(id);
         if let Some(links) = each.links.as_mut().filter(|_| number < each.head) {
@@ -379,7 +406,7 @@ impl<'a> Keeper<'a> {
         let go_back = if is_new { Streams::roll_back } else { Streams::truncate };
         let outs = execution.nodes[id].outs.iter();
         outs.zip(starts).for_each(|(&out, start)| go_back(&mut execution.streams, out, start));
-        Remaker::of(execution, id).rewind_items();
+        Remaker::of(execution, id).rewind_items(&may_have_holes);
         if execution.is_linked(id) {
             execution.recount_joined(id);
         }

@@ -104,6 +104,15 @@ impl Lineage {
         self.records.range(before.saturating_sub(1)..).map(|record| &record.item)
     }
 
+    /// The oldest first.
+    pub fn items_mut(&mut self) -> impl Iterator<Item = &mut Item> {
+        self.records.iter_mut().map(|record| &mut record.item)
+    }
+
+    pub fn get_mut(&mut self, at: u64) -> Option<&mut Item> {
+        self.records.get_mut(at as usize).map(|record| &mut record.item)
+    }
+
     pub fn push(&mut self, mut record: Record) {
         record.item.transcripts.iter_mut().for_each(Transcript::close);
         self.records.push_back(record);
@@ -186,6 +195,10 @@ impl Lineage {
     /// How many begin at or before this offset of an output.
     pub fn count_up_to(&self, port: usize, offset: u64) -> u64 {
         self.records.partition_point(|record| record.starts[port].offset <= offset) as u64
+    }
+
+    pub fn has_start_at(&self, port: usize, offset: u64) -> bool {
+        self.records.binary_search_by_key(&offset, |record| record.starts[port].offset).is_ok()
     }
 
     /// How many come before the first that gave one of these chunks, if one did. The `skipped` oldest don't count as that.

@@ -45,14 +45,14 @@ impl<'a> Remaker<'a> {
         (each, streams)
     }
 
-    /// Has every item from the head on joined from its start.
-    pub fn rewind_items(&mut self) {
+    /// Has every item from the head on joined from its start. `may_have_holes` is by output.
+    pub fn rewind_items(&mut self, may_have_holes: &[bool]) {
         let (each, streams) = self.parts();
         // Stowed items go back when they are opened.
         let open = each.links.iter_mut().flat_map(|links| links.open.range_mut(each.head..));
         let open = open.map(|(&number, it)| (number, &mut it.item));
         for (number, item) in (each.head..).zip(each.items.iter_mut()).chain(open) {
-            item.transcripts.iter_mut().for_each(|it| it.rewind(streams));
+            item.transcripts.iter_mut().zip(may_have_holes).for_each(|(it, &may)| it.rewind(streams, may));
             for port in 0..item.joins.len() {
                 item.joins[port].barriers.clear();
                 // Its own stream would ask for what it lacks at once, whatever the width.
@@ -219,6 +219,10 @@ impl<'a> Remaker<'a> {
                 Step::Part { from, part, end, stamp } => {
                     self.execution.mark_join(id, port, end, stamp);
                     self.execution.streams.forward(out, from, [(part, end)]);
+                }
+                Step::Hole { from, end, stamp } => {
+                    self.execution.mark_join(id, port, end, stamp);
+                    self.execution.streams.forward_hole(out, from, end);
                 }
                 Step::Gap => {
                     match each.items[0].frame {

@@ -190,8 +190,7 @@ impl Execution {
     ) -> FrameId {
         let each = self.each(id);
         let (plan, args) = (each.body, each.args.iter().cloned().chain([value]).collect());
-        let outer = self.nodes[id].inputs()[1..].iter().map(|&reader| self.streams.stream_of(reader));
-        let inputs: Vec<StreamId> = body.into_iter().chain(outer).collect();
+        let inputs: Vec<StreamId> = body.into_iter().chain(super::editions::for_new_item(self, id)).collect();
         let (places, is_linked) = (self.each(id).places, self.is_linked(id));
         let frame = self.start_frame(plan, parent, args, &inputs, outputs);
         places.note_start(&mut self.frames[frame].arrival, is_linked);

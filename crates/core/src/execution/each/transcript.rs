@@ -1,7 +1,7 @@
 //! What has been joined of one output of an item, so that it can be joined again without the item.
 //!
 //! It has the small pieces themselves, and only traces of the chunks. So it is whole for just as long as something else
-//! keeps those.
+//! keeps those. For readers that only filter its files, a lost chunk may be joined again as a *hole*, until one of them wants it.
 
 use crate::budget::Charge;
 use crate::checkpoints::{Pos, Stamp};
@@ -35,6 +35,12 @@ pub(super) enum Step {
         at: Pos,
         is_firm: bool,
     },
+    /// Lost data, which no reader has asked for.
+    Hole {
+        from: Pos,
+        end: Pos,
+        stamp: Option<Stamp>,
+    },
     /// The rest must be made again.
     Gap,
 }
@@ -49,6 +55,9 @@ pub(super) struct Transcript {
     cursor: Option<usize>,
     /// Meanwhile nothing else may keep its chunks.
     held: Vec<Reference>,
+    may_have_holes: bool,
+    /// A reader needs what is lost of it.
+    is_wanted: bool,
     pub is_download: bool,
     charge: Charge,
 }
@@ -56,7 +65,19 @@ pub(super) struct Transcript {
 impl Transcript {
     pub fn new(charge: Charge) -> Self {
         let (entries, piece_bytes, first_chunk, is_abandoned, cursor, held, is_download) = Default::default();
-        Self { entries, piece_bytes, first_chunk, is_abandoned, cursor, held, is_download, charge }
+        let (may_have_holes, is_wanted) = Default::default();
+        Self {
+            entries,
+            piece_bytes,
+            first_chunk,
+            is_abandoned,
+            cursor,
+            held,
+            may_have_holes,
+            is_wanted,
+            is_download,
+            charge,
+        }
     }
 
     /// It is abandoned once its pieces pass the limit, or its start is gone.
@@ -107,7 +128,7 @@ impl Transcript {
 
     /// Its item has been joined.
     pub fn close(&mut self) {
-        (self.cursor, self.held) = (None, Vec::new());
+        (self.cursor, self.held, self.is_wanted) = (None, Vec::new(), false);
         self.entries.shrink_to_fit();
         self.account();
     }
@@ -116,7 +137,7 @@ impl Transcript {
         self.charge.set((self.entries.capacity() * size_of::<Entry>()) as u64 + self.piece_bytes);
     }
 
-    fn chunks(&self) -> impl DoubleEndedIterator<Item = Trace> {
+    pub fn chunks(&self) -> impl DoubleEndedIterator<Item = Trace> {
         self.entries.iter().filter_map(|entry| if let Content::Chunk(it) = entry.content { Some(it) } else { None })
     }
 
@@ -143,9 +164,20 @@ impl Transcript {
     }
 
     /// Has it joined again from its start.
-    pub fn rewind(&mut self, streams: &mut Streams) {
+    pub fn rewind(&mut self, streams: &mut Streams, may_have_holes: bool) {
+        self.may_have_holes = may_have_holes;
         self.held = self.chunks().filter_map(|trace| streams.refer_to(trace)).collect();
         self.cursor = (self.is_abandoned || !self.entries.is_empty()).then_some(0);
+    }
+
+    /// Has it joined again only whole.
+    pub fn want(&mut self) {
+        self.is_wanted = true;
+    }
+
+    /// A parcel has headers, which every filter needs.
+    fn may_leave_out(&self, trace: Trace) -> bool {
+        self.may_have_holes && !self.is_wanted && !trace.is_parcel()
     }
 
     pub fn is_owed(&self) -> bool {
@@ -154,7 +186,8 @@ impl Transcript {
 
     /// Whether it is to be joined again, and lacks something.
     pub fn has_gap(&self, streams: &Streams) -> bool {
-        self.is_owed() && (self.is_abandoned || self.whereabouts(streams).any(|it| it == Whereabouts::Gone))
+        let is_lacking = |trace| !self.may_leave_out(trace) && streams.locate(trace) == Whereabouts::Gone;
+        self.is_owed() && (self.is_abandoned || self.chunks().any(is_lacking))
     }
 
     /// While it is owed.
@@ -167,6 +200,7 @@ impl Transcript {
             Content::Barrier { is_firm } => Step::Barrier { at: end, is_firm },
             Content::Chunk(trace) => match streams.refer_to(trace) {
                 Some(reference) => Step::Part { from, part: Part::Far(reference), end, stamp },
+                None if self.may_leave_out(trace) => Step::Hole { from, end, stamp },
                 None => return Step::Gap,
             },
         };

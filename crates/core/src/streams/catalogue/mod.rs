@@ -5,10 +5,14 @@
 //!
 //! Only two bytes for each file and key must stay in memory. Of a page in the spool, a filter reads only its own files.
 
+mod origins;
 mod sheets;
+
+pub(crate) use origins::{Changes, Origin};
 
 use super::buffer::{Cell, Found, Part, Stretch};
 use super::{Check, Mode, ReaderId, StreamId, Streams, parcels};
+use crate::checkpoints::Pos;
 use crate::sieve::Sieve;
 use offshoot_graph::{Expr, FileHeader, Piece, Shape, Type, item};
 use sheets::Sheets;
@@ -34,7 +38,7 @@ fn tag_of(hash: u64) -> u16 {
 }
 
 /// The files by what one expression makes of them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Index {
     key: Expr,
     /// A short hash of the key, for each of the first files.
@@ -53,19 +57,20 @@ impl Index {
 }
 
 /// An item that holds files counts as one file.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Catalogue {
     sheets: Sheets,
-    /// The offset up to which the stream has been listed, and how many more ends the file there takes.
-    listed_to: u64,
+    /// How far the stream has been listed, and how many more ends the file there takes.
+    listed_to: Pos,
     ends_left: u64,
     indexes: Vec<Index>,
+    origins: origins::Origins,
 }
 
 impl Catalogue {
     fn new(buffer_bytes: u64) -> Self {
         let sheets = Sheets::new(SHEET_BYTES_MAX.min(buffer_bytes / SHEETS_A_BUFFER_MIN));
-        Self { sheets, listed_to: 0, ends_left: 0, indexes: Vec::new() }
+        Self { sheets, listed_to: Pos::START, ends_left: 0, indexes: Vec::new(), origins: Default::default() }
     }
 
     /// What it takes of the buffer.
@@ -75,14 +80,14 @@ impl Catalogue {
 
     pub fn index_bytes(&self) -> u64 {
         let tags: usize = self.indexes.iter().map(|index| index.tags.capacity()).sum();
-        self.sheets.index_bytes() + (tags * size_of::<u16>()) as u64
+        self.sheets.index_bytes() + self.origins.bytes() + (tags * size_of::<u16>()) as u64
     }
 
     fn list(&mut self, cell: &Cell) {
-        if cell.end.offset <= self.listed_to {
+        if cell.end.offset <= self.listed_to.offset {
             return;
         }
-        self.listed_to = cell.end.offset;
+        self.listed_to = cell.end;
         match &cell.part {
             Part::Here(Piece::FileStart(header)) if self.ends_left == 0 => {
                 let file = FileHeader::decode(header);
@@ -101,10 +106,11 @@ impl Catalogue {
 
     /// Forgets the files that reach beyond `offset`.
     pub fn cut_back(&mut self, offset: u64) {
-        if offset < self.listed_to {
+        self.origins.cut_back(offset);
+        if offset < self.listed_to.offset {
             let kept = self.sheets.count_before(offset);
             self.sheets.truncate(kept);
-            (self.listed_to, self.ends_left) = (self.sheets.start(kept).offset, 0);
+            (self.listed_to, self.ends_left) = (self.sheets.start(kept), 0);
             self.indexes.iter_mut().for_each(|index| index.tags.truncate(kept));
         }
     }
@@ -159,7 +165,8 @@ impl Streams {
     /// Moves the reader past the next files that the sieve drops, and says whether there were any.
     pub fn pass_dropped_files(&mut self, id: ReaderId, sieve: &mut Sieve, passes_barriers: bool) -> bool {
         let stream = self.readers[id].stream;
-        self.extend_catalogue(stream, sieve);
+        self.extend_catalogue(stream);
+        self.streams[stream].catalogue.iter_mut().for_each(|catalogue| catalogue.index_more(sieve));
         let has_moved = self.pass_listed_files(id, sieve, passes_barriers);
         let (usage, catalogue) = (self.streams[stream].usage, self.streams[stream].catalogue.as_ref());
         if catalogue.is_some_and(|it| (it.memory(), it.index_bytes()) != (usage.catalogued, usage.indexes)) {
@@ -176,6 +183,8 @@ impl Streams {
         let may_read = may_read && !stream.presumed && !pos.ended() && !stream.has_barrier_for(reader);
         let is_in_file = reader.file_end.take_if(|end| *end <= pos.offset).is_none() && reader.file_end.is_some();
         let stop = if passes_barriers { stream.end_of_attempt(pos.offset) } else { stream.end_of_look(pos.offset) };
+        let limit =
+            stream.withheld_from().min(if passes_barriers { u64::MAX } else { stream.next_barrier(pos.offset) });
         let Some(catalogue) = stream.catalogue.as_mut().filter(|_| may_read) else { return false };
         let is_on_disk = matches!(stream.buffer.find(pos.offset), Found::OnDisk(_));
         if is_in_file && !is_on_disk {
@@ -185,6 +194,8 @@ impl Streams {
         if first == catalogue.sheets.whole_files() || catalogue.sheets.start(first).offset != pos.offset {
             return false;
         }
+        // An attempt may begin inside a file, whose data needn't be there if it is dropped.
+        let stop = stop.max(catalogue.sheets.start(first + 1).offset.min(limit));
         let last = catalogue.sheets.count_before(stop.max(pos.offset));
         let next = catalogue.first_undropped(first..last, sieve, &mut { FILES_A_CALL });
         if next > first {
@@ -203,22 +214,45 @@ impl Streams {
         false
     }
 
-    fn extend_catalogue(&mut self, id: StreamId, sieve: &mut Sieve) {
+    /// Lists all that can be without waiting, and gives where that ends.
+    pub(super) fn list_held(&mut self, id: StreamId) -> Pos {
+        let listed_to = |streams: &Self| streams.streams[id].catalogue.as_ref().map_or(Pos::START, |it| it.listed_to);
+        loop {
+            let before = listed_to(self);
+            self.extend_catalogue(id);
+            self.account(id);
+            if listed_to(self) == before {
+                return before;
+            }
+        }
+    }
+
+    /// Says whether catalogues have room for more.
+    fn archive_sheets(&mut self, id: StreamId) -> bool {
         let (share, stream) = (self.limits.buffer_bytes / BUFFER_PARTS, &mut self.streams[id]);
-        let mut memory = self.usage.catalogued;
+        let own = stream.catalogue.as_ref().map_or(0, |it| it.memory());
+        let mut memory = self.usage.catalogued - stream.usage.catalogued + own;
         while memory > share / 2
             && let Some(freed) = stream.catalogue.as_mut().and_then(|it| it.sheets.unload_one(&self.archive))
         {
             memory -= freed;
         }
-        if memory >= share || self.usage.indexes >= self.limits.work_bytes / WORK_PARTS {
+        memory < share && self.usage.indexes < self.limits.work_bytes / WORK_PARTS
+    }
+
+    fn extend_catalogue(&mut self, id: StreamId) {
+        if !self.archive_sheets(id) {
             return;
         }
+        let stream = &mut self.streams[id];
         let catalogue = stream.catalogue.get_or_insert_with(|| Box::new(Catalogue::new(self.limits.buffer_bytes)));
         let enough = catalogue.sheets.whole_files() + FILES_A_CALL;
-        while catalogue.sheets.whole_files() < enough
-            && let Found::Cells(cells, at) = stream.buffer.find(catalogue.listed_to)
-        {
+        while catalogue.sheets.whole_files() < enough {
+            if let Some(end) = catalogue.origins.pass_hole(catalogue.listed_to.offset) {
+                catalogue.listed_to = end;
+                continue;
+            }
+            let Found::Cells(cells, at) = stream.buffer.find(catalogue.listed_to.offset) else { break };
             match &cells[at].part {
                 Part::Far(parcel) if parcel.is_parcel => {
                     let inner = self.shelf.bytes(parcel.name).and_then(|bytes| parcels::unpack(&cells[at], bytes));
@@ -228,6 +262,5 @@ impl Streams {
                 _ => catalogue.list(&cells[at]),
             }
         }
-        catalogue.index_more(sieve);
     }
 }

@@ -16,7 +16,7 @@ struct Start {
     record: u64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Sheet {
     /// Of each whole file, and of the one after those.
     starts: Vec<Start>,
@@ -49,7 +49,7 @@ impl Sheet {
 }
 
 /// It is in memory, in the archive, or both.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Slot {
     /// The number and the offset of its first file.
     first: usize,
@@ -58,7 +58,7 @@ struct Slot {
     archived: Option<Record>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Sheets {
     /// The last is being written, and is only in memory.
     slots: Vec<Slot>,
