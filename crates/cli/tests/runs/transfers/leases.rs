@@ -142,6 +142,38 @@ fn a_roots_own_command_is_gone_before_a_successor_starts_it_again() {
     assert_eq!(folder.tally("start"), 2);
 }
 
+/// The successor's fences reach the store only once the root has taken their numbers, unless that is making way.
+#[test]
+fn a_root_that_outruns_its_successor_makes_way() {
+    let (folder, bucket) = (Folder::new(), Arc::<Mutex<Bucket>>::default());
+    folder.write("p.flow", r#"treatment main() { range(1000000) | each(n => sh("echo tick"), width: 1) | stdout() }"#);
+    let has_read_plea = Arc::new(AtomicBool::new(false));
+    let flag = has_read_plea.clone();
+    let near = start_store(&bucket, move |bucket, request, body| {
+        let answer = bucket.answer(request, body);
+        flag.fetch_or(request.starts_with("GET") && request.contains("/outrun") && answer.0.starts_with("200"), SeqCst);
+        Some(answer)
+    });
+    let mut first =
+        offshoot(&folder, &near, "run p.flow --state s3://test/state").stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the root saves", || bucket.lock().unwrap().records().len() > 3);
+    let far = serve_bodies(move |_, request, body, socket| {
+        let Some(target) = request.split(' ').nth(1).filter(|_| request.contains("\nhost: ")) else { return Ok(()) };
+        let is_taken = || bucket.lock().unwrap().objects.contains_key(target.trim_start_matches("/test/"));
+        if request.starts_with("PUT") && target.contains("/record/") {
+            wait_until("the root is ahead, or makes way", || is_taken() || has_read_plea.load(SeqCst));
+        }
+        let (status, body) = bucket.lock().unwrap().answer(request, body);
+        reply(socket, &format!("{status}\r\netag: \"1\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT"), &body)
+    });
+    let mut second = offshoot(&folder, &far, "resume s3://test/state");
+    second.env(offshoot_storage::LOCAL_STATE_VARIABLE, folder.path("copies")).stdout(Stdio::null());
+    let mut second = second.spawn().unwrap();
+    wait_until("the root has ended", || first.try_wait().unwrap().is_some());
+    second.kill().and_then(|()| second.wait()).unwrap();
+    assert_eq!(first.wait().unwrap().code(), Some(1));
+}
+
 fn engine_pid(folder: &Folder) -> u32 {
     let pid = || {
         let text = folder.text("events");
