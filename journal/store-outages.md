@@ -1,5 +1,7 @@
 # A store's outage costs a plain run only time
 
+A root now first [holds still](rule-holding-still.md). What follows is for one that stops all the same.
+
 In 200 runs under faults, eight ended only because their state's store was away for a lease. A service resumes such a run, and a plain
 one had nobody to do that.
 

@@ -1,16 +1,11 @@
 # busy-root-outruns-take-over
 
-Status: open
+Status: fixed
 Class: B
 Group: 10
-Summary: A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run over.
 
-- **Found by** a model.
-- **How it showed.** A live root beside its store journals all the time. A `resume` from 400 ms away can never take the run
-  over.
-- **Likely cause.** crates/state/src/mirror.rs:243 tries at most 128 numbers in a round trip. It wasn't traced which
-  step is outrun here.
-- **Elsewhere.** (from the journal, not tried) two take-overs at once can fence each other.
-- **Tried.** Nothing yet.
-- **A fix to try.** have a successor put a mark under a fixed name, which the root looks at within each lease.
-- **Test.** `checks/open-bugs/tests/busy-root-outruns-take-over`, which is expected to fail.
+- **Found by** a model. A `resume` from 400 ms away never replaced a root that journalled all the time.
+- **Cause.** The root takes numbers faster than fences can be tried, and removes objects faster than they can be read. A plea from the fence alone didn't mend the case, so the reading of the record is outrun too.
+- **Fix.** Whoever is outrun three times leaves a plea (`state/src/mirror/outrunning.rs`). A root reads that once in 64 saves, and saves nothing until it is withdrawn, for 10 s at most.
+- **Cost.** One read in 64 saves. A `status` from far away can hold a busy root up for a moment.
+- **Test.** `a_root_that_outruns_its_successor_makes_way` covers the fence. The reading was checked only by hand, with MinIO behind a delay.

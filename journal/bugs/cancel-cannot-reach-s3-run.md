@@ -1,14 +1,12 @@
 # cancel-cannot-reach-s3-run
 
-Status: open
+Status: fixed
 Class: A
 Group: 10
-Summary: `cancel s3://...` from another folder of the same machine fails, and the run goes on to deploy.
 
-- **Found by** a model.
-- **How it showed.** `cancel s3://...` from another folder of the same machine fails, and the run goes on to deploy.
-- **Likely cause.** crates/cli/src/commands/cancel.rs:68. Only the local folder has the root's address.
-- **Elsewhere.** `status`.
-- **Tried.** Nothing yet.
-- **A fix to try.** put a request in the bucket, which the root already asks within each lease.
-- **Test.** `checks/open-bugs/tests/cancel-cannot-reach-s3-run`, which is expected to fail.
+- **Found by** a model. `cancel s3://...` from another folder failed, and the run went on to deploy.
+- **Cause.** Only the local folder had the root's address.
+- **Fix.** `cancel` leaves a note for that one root (`run/src/cancels.rs`), which reads it after each answered ask. The root says there that it has
+  heard, and later how it has ended. A service's root refuses, since its service would only start another. With no answer in a lease, `cancel` fails, and the note stands.
+- **Cost.** One more read for each ask. It takes up to a quarter of a lease.
+- **Test.** `a_cancel_from_another_folder_reaches_the_root_but_leaves_a_services_run_alone`.

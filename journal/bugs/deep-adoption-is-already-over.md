@@ -10,3 +10,4 @@ Summary: With a lease of 2 s, an engine that is adopted four deep within one rou
   lose that much again at every level: 2 s, 2 s, 1.07 s, and then 0.25 s, which has passed.
 - **A fix to try.** An engine whose adoption is over should wait for its first renewal, and start nothing meanwhile.
 - **Test.** None yet.
+- **Not tried** with the rest of its group, for lack of time. [That rule](../rule-holding-still.md) doesn't touch it.

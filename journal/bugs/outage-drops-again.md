@@ -1,12 +1,10 @@
 # outage-drops-again
 
-Status: open
+Status: fixed
 Class: B
 Group: 10
-Summary: A `resume --again` that resumes itself after an outage of its store forgets that option. The run then fails, although the command hasn't started again.
 
-- **Found by** a model, in 3 of 3 runs. With no outage it succeeds.
-- **Promise.** RES-8: the root waits for its store and resumes itself. docs/commands.md: `--again` "holds for one `resume`".
-- **Cause.** `WayBack::take` (crates/cli/src/returning.rs) makes the next `resume` with no `--again`, and the names aren't stored.
-- **A fix to try.** Journal the names as grants that only a start spends. That also mends `approval-spends-again` and `parked-run-forgets-again`.
-- **Test.** `checks/open-bugs/tests/outage-drops-again`.
+- **Found by** a model, in 3 of 3 runs. A `resume --again` that resumed itself after an outage forgot that option, and failed.
+- **Cause.** `WayBack::take` passed no names on.
+- **Fix.** A root now outlasts most outages. One that does stop passes on the names under which it has let no command start.
+- **Test.** `checks/cases/outage-drops-again`.

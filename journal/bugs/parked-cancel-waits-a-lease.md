@@ -8,5 +8,5 @@ Summary: A `waiting` run that has a `finally` takes a whole `--lease` to be canc
 - **Found by** [a check of take-overs](../promise-check-of-take-overs.md). With `--lease 20s`, `finally` began 20.0 s after the cancel. A run that waits for an
   approval did so before. One that waits for an engine took 0.1 s while it kept its root.
 - **Cause.** `Coordinator::start_ended` calls `expect_orphans` whatever the journal says.
-- **Mind.** `Entry::Orphans(None)` also stands for a living root that has only commands of its own. So record that a root has parked, or mend
-  [that](replaced-roots-command-overlaps.md) first.
+- **Mind.** A root in a bucket now [journals its own commands](replaced-roots-command-overlaps.md). But `Entry::Orphans(None)` still stands for a living root
+  of 0.5.0, and for a killed one on a disk. So record that a root has parked.

@@ -1,9 +1,10 @@
 # root-without-lease-spends-attempts
 
-Status: open
+Status: fixed
 Class: B
 Group: 10
-Summary: If a root's looks for a fence go unanswered for a lease while its saves succeed, it goes on asking for engines that it can grant no lease. Each is lost at once, as an attempt.
 
-- **Found by** `a_save_that_ends_while_questions_go_unanswered_renews_no_lease`, which needs `--attempts 1000`: about 40 engines are lost each second.
-- **A fix to try.** Ask for no engine while `Leases::grantable` is zero.
+- **Found by** a model's test, which needed `--attempts 1000`: about 40 engines were lost each second.
+- **Cause.** A root went on ordering engines that it could grant no lease.
+- **Fix.** An unsure root puts off wants and orders, and charges no loss until two leases after it is sure again. See [the rule](../rule-holding-still.md).
+- **Tests.** `nothing_runs_or_is_ordered_while_it_is_unsure_and_no_attempt_is_charged`, and `a_save_that_ends_while_questions_go_unanswered_renews_no_lease` with the default attempts.
