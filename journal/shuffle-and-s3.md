@@ -69,3 +69,12 @@ One upload peaked at 98 MiB of 256, against 69, and six at once at 190, against 
 
 The peers check nothing, and run no command. After the last command come 110 ms in which its parts arrive, and the root looks at, completes and lists the objects.
 Their requests follow one another, and each guards against a known bug.
+
+## The other five shapes
+
+A later, quiet sitting, with nine runs of each build in turn. Each cell is the median of the rounds, and the worst run, in seconds. `80e323f0` has other work of the same day too.
+
+| | Chain | Scatter | Fan-out | 2,000 commands | 100 dependent |
+|---|---:|---:|---:|---:|---:|
+| `170afbc9` | 1.24 (1.74) | 1.02 (1.07) | 0.86 (1.74) | 0.65 (0.68) | 0.34 (0.36) |
+| `80e323f0` | 1.24 (1.25) | 1.05 (1.19) | 0.86 (1.00) | 0.66 (0.73) | 0.35 (0.46) |
