@@ -66,13 +66,22 @@ fn the_path_of_a_run_that_gave_up_its_place_has_no_resume() {
     assert!(totals["approval"].is_number() && totals["resume"].is_null(), "{totals}");
 }
 
-#[test]
-fn a_run_that_keeps_its_root_while_it_waits_for_an_approval_is_listed() {
-    let service = Service::new(&[]);
-    let id = submit(&service, r#"sh("sleep 600"); sh("true", after: [approval("ship")])"#);
-    reason_once(&service, &id, "the approval of `ship`");
+fn expect_approval_listed(service: &Service) {
+    let id = submit(service, r#"sh("sleep 600"); sh("true", after: [approval("ship")])"#);
+    reason_once(service, &id, "the approval of `ship`");
     service.order(&id, "cancel", 200);
     service.expect(&id, "cancelled");
+}
+
+#[test]
+fn a_run_that_keeps_its_root_while_it_waits_for_an_approval_is_listed() {
+    expect_approval_listed(&Service::new(&[]));
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_replica_lists_a_running_run_that_waits_for_an_approval() {
+    crate::replicas::with_shared(|shared| expect_approval_listed(&shared.replica(&[])));
 }
 
 #[test]
