@@ -4,10 +4,11 @@ use crate::checkpoints::CheckpointStore;
 use crate::coordinator::{Coordinator, Directive, LOG_DELIVERY_MAX};
 use crate::execution::Durations;
 use crate::execution::{self, Execution, OwnSteps, Plans};
+use crate::gauging::Meter;
 use crate::grace::Grace;
 use crate::placement::Hosts;
 use crate::validation::{Validity, require};
-use crate::wire::{Body, FromRoot, ToRoot};
+use crate::wire::{Body, FromRoot, Gauge, ToRoot};
 use crate::{Action, Archive, CommandOrder, EngineId, Input, Message, Outcome, Peer, Settings, Status, Time};
 use bytes::Bytes;
 use offshoot_graph::{Program, Value};
@@ -92,6 +93,7 @@ pub struct Engine {
     rests: bool,
     grace: Grace,
     execution: Execution,
+    meter: Meter,
     /// Only the root has one.
     coordinator: Option<Box<Coordinator>>,
     /// What it has sent to itself.
@@ -158,6 +160,7 @@ impl Engine {
             life: Life::Running,
             rests: false,
             grace: Grace::new(setup.settings.grace + LOG_DELIVERY_MAX, setup.settings.lease),
+            meter: Meter::new(crate::outbox::Outbox::new(setup.me, root), &setup.settings),
             execution: Execution::new(setup, root, plans, checkpoints, now),
             coordinator: None,
             inbox: VecDeque::new(),
@@ -260,6 +263,7 @@ impl Engine {
             return self.refuse(from, why);
         }
         self.execution.placement_mut().note_peer(from);
+        self.meter.note_received(from, &body);
         match body {
             Body::FromRoot(FromRoot::Shutdown { orphaned }) => {
                 self.exit(orphaned.map(|why| (why, ToRoot::CommandsStopped)))
@@ -287,11 +291,26 @@ impl Engine {
             Body::Lending(notes) => self.execution.streams_mut().on_notes(from, notes),
             Body::Chunks { portions, pieces } => self.execution.streams_mut().on_chunks(from, portions, pieces),
             Body::ToDelegate { attempt, order } => self.execution.on_order(from, attempt, order),
+            Body::Gauge(gauge) => self.on_gauge(from, gauge),
+            Body::Padding { pieces } => self.meter.on_padding(from, &pieces),
             Body::NextInstalment => self.execution.send_instalment(from),
             Body::Instalment(updates) => {
                 self.execution.on_instalment(updates).into_iter().for_each(|order| self.on_message(from, order));
             }
             Body::ToOwner { attempt, news } => self.execution.on_delegate_news(from.id, attempt, news),
+        }
+    }
+
+    fn on_gauge(&mut self, from: Peer, gauge: Gauge) {
+        match gauge {
+            Gauge::Arrived(bytes) => self.meter.on_arrived(self.now, from.id, bytes),
+            Gauge::Padded(bytes) => self.meter.on_padded(self.now, from.id, bytes),
+            Gauge::Probe { id, to, bytes, window } => self.meter.start_probe(self.now, id, to, bytes, window),
+            Gauge::Slow(hosts) => {
+                self.execution.streams_mut().set_slow_hosts(hosts.clone());
+                self.execution.placement_mut().set_slow_hosts(hosts);
+            }
+            Gauge::Traffic { .. } | Gauge::Probed { .. } => self.coordinator().on_gauge(from, gauge),
         }
     }
 
@@ -307,7 +326,13 @@ impl Engine {
             Body::ToDelegate { attempt, order } => self.execution.validate_order(from, *attempt, order),
             Body::ToOwner { attempt, news } => self.execution.validate_delegate_news(from, *attempt, news),
             Body::Instalment(updates) => self.execution.validate_instalment(from, updates),
-            Body::NextInstalment => Ok(()),
+            Body::Gauge(Gauge::Probe { .. } | Gauge::Slow(_)) => {
+                require(from.id == self.root.id, "what only the root may say")
+            }
+            Body::Gauge(Gauge::Traffic { .. } | Gauge::Probed { .. }) => {
+                require(self.coordinator.is_some(), "what only the root may hear")
+            }
+            Body::NextInstalment | Body::Gauge(_) | Body::Padding { .. } => Ok(()),
             Body::Lease(message) => self.execution.placement().validate_lease(from, message),
             Body::ToRoot(message) => self.coordinator().validate_engine_message(from, message),
             Body::Climbing { origin, message } => {
@@ -331,6 +356,7 @@ impl Engine {
     }
 
     fn tick(&mut self) {
+        self.meter.tick(self.now);
         if self.execution.placement().is_beat_due() {
             let busy = self.execution.take_progress();
             self.execution.placement_mut().beat(busy);
@@ -374,6 +400,7 @@ impl Engine {
             self.end_if_shut_down();
             return false;
         } else if !self.execution.work() && !self.coordinate() {
+            self.meter.confirm_arrivals();
             self.execution.streams_mut().spill();
             return false;
         }
@@ -416,7 +443,7 @@ impl Engine {
         while let Some(action) = self.coordinator.as_mut().and_then(|it| it.poll_action()) {
             self.act(action);
         }
-        while let Some(action) = self.execution.poll_action() {
+        while let Some(action) = self.execution.poll_action().or_else(|| self.meter.poll_action()) {
             self.act(action);
         }
     }
@@ -478,7 +505,8 @@ impl Engine {
             Life::Running if self.execution.has_work() => self.now,
             _ => {
                 let coordinator = self.coordinator.as_ref().and_then(|coordinator| coordinator.poll_timeout());
-                let timeouts = [coordinator, self.stop_deadline(), self.execution.poll_timeout()];
+                let timeouts =
+                    [coordinator, self.stop_deadline(), self.execution.poll_timeout(), self.meter.poll_timeout()];
                 timeouts.into_iter().flatten().fold(self.execution.placement().poll_timeout(), Ord::min)
             }
         }
@@ -557,8 +585,11 @@ impl Engine {
                 self.actions.extend(coordinator.command_once_sure(id, order));
             }
             action => {
-                if let Action::Send { to, .. } = action {
-                    self.execution.placement_mut().note_peer(to);
+                if let Action::Send { to, message } = &action {
+                    self.execution.placement_mut().note_peer(*to);
+                    self.meter.note_sent(self.now, *to, &message.0);
+                } else if let Action::Forget(engine) = action {
+                    self.meter.forget(self.now, engine);
                 }
                 self.actions.push_back(action);
             }

@@ -10,6 +10,7 @@
 //! | `execution` | Frames, built-ins, commands, `each` | Leases, or the journal |
 //! | `placement` | Hand-offs, pools, moves and leases | Stream data, or the inside of a subgraph |
 //! | `streams` | Connections, channels, the memory that they share and the spool | Nodes, frames or pools |
+//! | `gauging` | What each host's link carries, and which are slow | What the data is, or what is done about it |
 //! | `checkpoints` | The points from which steps start again | Buffers, or engines |
 //! | `budget` | What takes how much memory, and who may have more | What that memory is for |
 //! | `plan` | Graphs, annotated with what could differ between attempts | Anything that runs |
@@ -24,6 +25,7 @@ mod critical_path;
 mod deadlines;
 mod engine;
 mod execution;
+mod gauging;
 mod grace;
 mod io;
 mod masking;

@@ -34,7 +34,7 @@ pub use history::Learning;
 pub use scenario::{Hazard, Options, Plant, Timing, Weather};
 pub use story::{Conditions, Story};
 pub use threads::over_seeds;
-pub use world::Scene;
+pub use world::{Host, Scene};
 
 use dice::Dice;
 use mangle::Survey;

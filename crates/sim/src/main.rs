@@ -84,6 +84,9 @@ struct Arguments {
     /// Other runs take every place at times, so that a run is parked
     #[arg(long)]
     crowds: bool,
+    /// Engines are on several hosts, some with slow links
+    #[arg(long)]
+    slow_links: bool,
     /// Plant a bug, to see it caught
     #[arg(long)]
     plant: Option<Plant>,
@@ -131,6 +134,7 @@ impl Arguments {
         options.is_served = self.served;
         options.has_bucket = self.bucket;
         options.meets_crowds = self.crowds;
+        options.has_slow_links = self.slow_links;
         options.recipe.has_followers = self.followers;
         options.recipe.features.retain(|feature| allowed(feature, self.features.as_ref(), &self.no_features));
         options.hazards.retain(|hazard| allowed(hazard, self.faults.as_ref(), &self.no_faults));

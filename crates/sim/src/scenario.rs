@@ -133,6 +133,10 @@ pub struct Options {
     pub has_bucket: bool,
     /// Whether other runs take every place at times, so that it may be parked.
     pub meets_crowds: bool,
+    /// The root's, and those of the other engines. With none, all are on one machine.
+    pub hosts: Vec<crate::Host>,
+    /// Whether each seed draws those instead, some with slow links.
+    pub has_slow_links: bool,
 }
 
 impl Default for Options {
@@ -152,6 +156,8 @@ impl Default for Options {
             is_served: false,
             has_bucket: false,
             meets_crowds: false,
+            hosts: Vec::new(),
+            has_slow_links: false,
         }
     }
 }
@@ -183,6 +189,7 @@ pub struct Scenario {
     pub cleans_up: bool,
     pub settings: Settings,
     pub timing: Timing,
+    pub hosts: Vec<crate::Host>,
     pub plant: Option<Plant>,
     /// Whether its runs have `--reuse`.
     pub reuses: bool,
@@ -237,6 +244,10 @@ impl Scenario {
             policy,
             limits,
         };
+        let hosts = match options.has_slow_links {
+            true => crate::world::draw_hosts(seed, settings.limits.chunk_bytes_max),
+            false => options.hosts.clone(),
+        };
         let timing = draw_timing(&mut dice, lease, options.overtaking);
         let inputs: BTreeMap<String, Bytes> =
             inputs.into_iter().map(|(name, content)| (format!("in/{name}"), content.into())).collect();
@@ -281,6 +292,7 @@ impl Scenario {
             cleans_up: text.contains(crate::generate::CLEAN_UP),
             settings,
             timing,
+            hosts,
             plant: options.plant,
             reuses: options.reuses,
             history: History::new(options.learning),

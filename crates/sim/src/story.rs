@@ -39,12 +39,13 @@ pub struct Story {
     options: Options,
     adjust: Box<dyn Fn(Conditions<'_>)>,
     waits_for: Option<WaitsFor>,
+    earlier_runs: u32,
 }
 
 impl Story {
     pub fn new(program: &str) -> Self {
         let options = Options { program: Some(Generated::written(program)), ..Options::default() };
-        Self { options, adjust: Box::new(|_| {}), waits_for: None }
+        Self { options, adjust: Box::new(|_| {}), waits_for: None, earlier_runs: 0 }
     }
 
     /// Its commands may outlast their engines, as dormant attempts.
@@ -62,6 +63,11 @@ impl Story {
         Self { options: Options { meets_crowds: true, ..self.options }, ..self }
     }
 
+    /// The first is the root's.
+    pub fn on_hosts(self, hosts: Vec<crate::Host>) -> Self {
+        Self { options: Options { hosts, ..self.options }, ..self }
+    }
+
     /// Says which commands wait for which, so that no start passes which a kill hasn't called for.
     pub fn with_waits(self, waits_for: WaitsFor) -> Self {
         Self { waits_for: Some(waits_for), ..self }
@@ -69,7 +75,13 @@ impl Story {
 
     /// Each telling follows a calm run, whose items it knows the lengths of, or believes that it does.
     pub fn learning(self, learning: Learning) -> Self {
-        Self { options: Options { learning, ..self.options }, ..self }
+        let earlier_runs = u32::from(learning != Learning::Nothing);
+        Self { options: Options { learning, ..self.options }, earlier_runs, ..self }
+    }
+
+    /// Each telling follows so many calm runs, which learn from one another.
+    pub fn after_runs(self, earlier_runs: u32) -> Self {
+        Self { earlier_runs, ..self.learning(Learning::Truth) }
     }
 
     pub fn with(self, adjust: impl Fn(Conditions<'_>) + 'static) -> Self {
@@ -153,7 +165,7 @@ impl Story {
         }
         let mut weather = Weather::calm();
         (self.adjust)(Conditions { settings, timing, weather: &mut weather });
-        if self.options.learning != Learning::Nothing {
+        for _ in 0..self.earlier_runs {
             World::new(&scenario, Weather::calm(), None, &mut Tally::new()).run().unwrap_or_else(|it| panic!("{it}"));
         }
         let is_traced = std::env::var("OFFSHOOT_TRACE").is_ok_and(|traced| traced == seed.to_string());

@@ -210,6 +210,7 @@ impl Coordinator {
     pub(super) fn brief(&mut self, peer: crate::Peer) {
         self.tell_copy_rate(peer);
         self.tell_of_mortality(peer);
+        self.survey.brief(self.now, peer);
         if self.ledger.do_events_lag {
             self.tell(peer, FromRoot::EventsLag(true));
         }

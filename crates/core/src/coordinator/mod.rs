@@ -9,6 +9,7 @@ mod copy_rate;
 mod dormancy;
 mod ending;
 mod failures;
+mod gauging;
 mod holding;
 mod images;
 mod ledger;
@@ -105,6 +106,7 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<String, Attempts>,
     losses: losses::Losses,
     mortality: mortality::Mortality,
+    survey: crate::gauging::Survey,
     leases: Leases,
     copy_rate: copy_rate::CopyRate,
     log_attempts: commands::Starts,
@@ -160,10 +162,13 @@ impl Coordinator {
             broker.forecast(now, run.forecast);
         }
         let checkpoints = CheckpointStore::new(&setup.settings.limits, setup.archive.clone());
+        let stage = Stage::Main { has_finally: run.program.finally.is_some() };
+        let plans = Plans::from_iter((0..).zip(crate::plan::plan(run.program, &setup.registry, settings.single)));
         let mut coordinator = Self {
-            stage: Stage::Main { has_finally: run.program.finally.is_some() },
+            stage,
             deadline: settings.timeout.and_then(|timeout| now.checked_add(timeout)),
-            plans: Plans::from_iter((0..).zip(crate::plan::plan(run.program, &setup.registry, settings.single))).into(),
+            survey: gauging::new_survey(setup, plans.values().map(|plan| &**plan)),
+            plans: plans.into(),
             settings,
             now,
             outbox: Outbox::new(me, me),
@@ -250,7 +255,7 @@ impl Coordinator {
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.outbox.poll()
+        self.outbox.poll().or_else(|| self.survey.poll_action())
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -262,6 +267,7 @@ impl Coordinator {
             .chain(self.orphans_until)
             .chain(self.orphans.poll_timeout())
             .chain(self.losses.poll_timeout())
+            .chain(self.survey.poll_timeout())
             .chain(self.dormancy.poll_timeout())
             .chain(self.parking.poll_timeout())
             .chain(self.saving.as_ref().and_then(|saving| saving.lingers_until))
@@ -272,6 +278,7 @@ impl Coordinator {
     pub fn tick(&mut self) {
         self.broker.tick(self.now);
         self.expire_queries();
+        self.review_links();
         self.expire_orphans();
         self.commit_tokens_if_due();
         self.announce_losses_if_due();

@@ -1,5 +1,6 @@
 //! How long the items of `each` steps took, in earlier runs and in this one. The root keeps both for the whole run.
 
+use crate::Time;
 use crate::placement::Hosts;
 use offshoot_fleet::{Past, blank_items};
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,8 @@ pub(crate) struct Durations {
     earlier: Earlier,
     estimates: BTreeMap<String, Arc<Estimates>>,
     seen: BTreeMap<String, BTreeMap<Vec<u64>, Sample>>,
+    /// When each of those last finished an item.
+    finishes: BTreeMap<String, Time>,
     bytes: u64,
     is_full: bool,
 }
@@ -149,6 +152,28 @@ impl Durations {
             });
             *known = if sample.milliseconds.is_some() { sample } else { *known };
         }
+    }
+
+    pub(super) fn note_finish(&mut self, name: &str, now: Time) {
+        match self.finishes.get_mut(name) {
+            Some(at) => *at = now,
+            None => _ = self.finishes.insert(name.into(), now),
+        }
+    }
+
+    pub(super) fn last_finish(&self, name: &str) -> Time {
+        self.finishes.get(name).copied().unwrap_or_default()
+    }
+
+    /// How long an item of this run has worked, if that was on this host.
+    pub(super) fn length_on(&self, name: &str, numbers: &[u64], host: IpAddr) -> Option<Time> {
+        let sample = self.seen.get(name)?.get(numbers).filter(|it| it.host == Some(host))?;
+        Some(Time::from_millis(sample.milliseconds?.into()))
+    }
+
+    /// Whether any item has run on another host than this.
+    pub(super) fn has_run_beside(&self, name: &str, host: IpAddr) -> bool {
+        self.seen.get(name).into_iter().flat_map(BTreeMap::values).any(|it| it.host.is_some_and(|it| it != host))
     }
 
     pub(super) fn take_seen(&mut self) -> Option<Seen> {

@@ -17,6 +17,7 @@ pub(super) mod nearness;
 mod opening;
 mod parking;
 pub(super) mod ranking;
+pub(super) mod relief;
 mod remaking;
 mod settling;
 mod sifts;
@@ -25,6 +26,7 @@ mod stitching;
 mod stopping;
 mod stowage;
 mod transcript;
+mod unread;
 mod wanting;
 
 pub(super) use editions::{Editor, Lack};

@@ -56,6 +56,7 @@ impl Execution {
         let is_on_engine = matches!(placed.node.op, Op::Scope { place: Place::Engine(_), .. });
         Subgraph {
             urgency,
+            estimate: ranking::estimate_of(self, id),
             ranked_items: ranking::ranked_items(self, id),
             enlarged_memory: outgrowing::enlarged_memory(self, id),
             name: self.node_name(id),
@@ -306,6 +307,7 @@ impl Execution {
             ToOwner::Checkpoints { updates, urgent } => self.take_updates(node.frame, updates, urgent),
             ToOwner::Aligned { checkpoint, worked, may_hold } if checkpoint.done => {
                 self.nodes[id].worked = worked.min(WORK_MAX);
+                super::each::relief::note_finished(self, hand_off, id, &checkpoint);
                 let host = self.placement.peer_of(hand_off).map(|peer| peer.address.ip());
                 host.into_iter().for_each(|host| ranking::note_host(self, id, host));
                 self.placement.credit_delegate(hand_off);

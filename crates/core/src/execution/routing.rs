@@ -27,6 +27,8 @@ impl Execution {
         }
         self.streams.tick();
         self.watch_hand_offs();
+        self.placement.review_outlooks();
+        super::each::relief::review(self);
         self.review_stalls();
         self.review_feeding();
         self.wake_askers();

@@ -123,7 +123,7 @@ impl Pool {
     }
 
     fn is_berth(&self, engine: EngineId) -> bool {
-        self.members.get(&engine).is_some_and(|it| it.is_staying() && it.accuser.is_none() && !it.is_silent)
+        self.members.get(&engine).is_some_and(|it| it.is_staying() && !it.is_barred())
     }
 }
 

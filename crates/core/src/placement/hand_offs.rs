@@ -26,6 +26,8 @@ pub(crate) struct Subgraph {
     pub items: Vec<u64>,
     /// If its item was started for the length of its chain.
     pub urgency: Option<super::Urgency>,
+    /// If an earlier run has told how long its item takes.
+    pub estimate: Option<super::Estimate>,
     /// The enclosing items that may have passed others: their `each`, and their number.
     pub ranked_items: Vec<(u64, u64)>,
     /// In place of the `memory` that its home asks for, once it has passed that.

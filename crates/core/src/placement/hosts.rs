@@ -11,11 +11,15 @@ const EARLIER_WEIGHT: f32 = 2.0;
 /// No item shows a host to be more than this many times as slow or as fast.
 const RATIO_MAX: f32 = 10.0;
 /// Work may end this much after the most urgent, since estimates are rough.
-const SLACK: f32 = 1.05;
+pub(super) const SLACK: f32 = 1.05;
 /// How far down a queue it looks for work that suits a slow host.
-const CANDIDATES_MAX: usize = 64;
+pub(super) const CANDIDATES_MAX: usize = 64;
 /// Hosts whose figures are this close count as equal.
-const EQUAL_SLOWNESS: f32 = 1.1;
+pub(super) const EQUAL_SLOWNESS: f32 = 1.1;
+/// Estimates are trusted once so many items have shown them to be off by no more than this logarithm, on average.
+const PROOFS_MIN: u32 = 3;
+const ERROR_MAX: f32 = 0.5;
+const ERROR_MEMORY: u32 = 16;
 
 /// In milliseconds on a usual host, in bytes, or in the program's own unit. Neither is negative.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,9 +51,14 @@ impl Urgency {
     }
 }
 
-/// The sum of the logarithms of how much longer than expected a host's items took, and their number.
 #[derive(Debug, Default)]
-pub(crate) struct Hosts(BTreeMap<IpAddr, (f32, f32)>);
+pub(crate) struct Hosts {
+    /// The sum of the logarithms of how much longer than expected a host's items took, and their number.
+    logs: BTreeMap<IpAddr, (f32, f32)>,
+    /// How many items of this run have been compared with what their hosts' figures foretold, and how far off those were.
+    proofs: u32,
+    error: f32,
+}
 
 fn bounded_log(ratio: f32) -> f32 {
     ratio.clamp(1.0 / RATIO_MAX, RATIO_MAX).ln()
@@ -58,16 +67,27 @@ fn bounded_log(ratio: f32) -> f32 {
 impl Hosts {
     pub fn recall(percents: &BTreeMap<IpAddr, u16>) -> Self {
         let sum = |percent: u16| bounded_log(f32::from(percent) / 100.0) * EARLIER_WEIGHT;
-        Self(percents.iter().map(|(&host, &percent)| (host, (sum(percent), EARLIER_WEIGHT))).collect())
+        let logs = percents.iter().map(|(&host, &percent)| (host, (sum(percent), EARLIER_WEIGHT))).collect();
+        Self { logs, ..Self::default() }
     }
 
     pub fn observe(&mut self, host: IpAddr, ratio: f32) {
-        let (sum, count) = self.0.entry(host).or_insert((0.0, 1.0));
+        let (sum, count) = self.logs.entry(host).or_insert((0.0, 1.0));
+        self.proofs = self.proofs.saturating_add(1);
+        self.error += ((bounded_log(ratio) - *sum / *count).abs() - self.error) / self.proofs.min(ERROR_MEMORY) as f32;
         (*sum, *count) = (*sum + bounded_log(ratio), *count + 1.0);
     }
 
     pub fn slowness(&self, host: IpAddr) -> Option<f32> {
-        self.0.get(&host).map(|(sum, count)| (sum / count).exp())
+        self.logs.get(&host).map(|(sum, count)| (sum / count).exp())
+    }
+
+    pub(super) fn differ(&self) -> bool {
+        self.logs.len() > 1
+    }
+
+    pub(super) fn are_predictable(&self) -> bool {
+        self.proofs >= PROOFS_MIN && self.error <= ERROR_MAX
     }
 }
 
@@ -77,18 +97,22 @@ impl Placement {
     }
 
     /// Of its fastest member or, while its first engines are coming, of the fastest host that is known.
-    fn least_slowness(&self, pool: &Pool) -> f32 {
+    pub(super) fn least_slowness(&self, pool: &Pool) -> f32 {
         let is_filling = pool.turn_length.is_none() && !pool.wants.is_empty();
-        let known = self.hosts.0.keys().take_while(|_| is_filling).filter_map(|&host| self.hosts.slowness(host));
+        let known = self.hosts.logs.keys().take_while(|_| is_filling).filter_map(|&host| self.hosts.slowness(host));
         pool.staying().map(|(&engine, _)| self.slowness_of(engine)).chain(known).fold(f32::MAX, f32::min)
+    }
+
+    pub(super) fn pool_of_each(&self, each: u64) -> Option<&Pool> {
+        let is_its = |pool: &&Pool| {
+            pool.claims.contains_key(&each) || pool.usage.lifetime == PoolLifetime::Each { each, innermost: true }
+        };
+        self.pools.values().find(is_its)
     }
 
     /// How many times as slow as the best is the slot that an item of this `each` would get, after `ahead` others.
     pub fn slowness_of_free_slot(&self, each: u64, ahead: usize) -> f32 {
-        let is_its = |pool: &&Pool| {
-            pool.claims.contains_key(&each) || pool.usage.lifetime == PoolLifetime::Each { each, innermost: true }
-        };
-        let Some(pool) = self.pools.values().find(is_its).filter(|_| self.hosts.0.len() > 1) else { return 1.0 };
+        let Some(pool) = self.pool_of_each(each).filter(|_| self.hosts.differ()) else { return 1.0 };
         let free = pool.members.free().map(|(engine, it)| (self.slowness_of(engine), pool.members.free_slots_of(it)));
         let mut free = Vec::from_iter(free);
         free.sort_by(|one, other| one.0.total_cmp(&other.0));
@@ -138,6 +162,10 @@ impl Placement {
         let &(first, item) = queue.peek()?;
         let by_speed = |one: &EngineId, other: &EngineId| self.slowness_of(*one).total_cmp(&self.slowness_of(*other));
         let engine = pool.free_members(item).min_by(by_speed)?;
+        if item.subgraph.estimate.is_some() && self.hosts.differ() {
+            let suited = queue.filter(|(_, item)| pool.free_members(item).any(|it| it == engine));
+            return self.first_to_start(pool, suited, earliest, engine).zip(Some(engine));
+        }
         if item.subgraph.urgency.is_none() || earliest.is_some() {
             return Some((first, engine));
         }

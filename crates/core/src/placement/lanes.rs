@@ -279,6 +279,8 @@ impl Placement {
             || !hand_off.failed_on.is_empty()
             || hand_off.awaited.is_some()
             || hand_off.was_overtaken
+            // It waits for a faster slot, and would only be asked back for the one that is free.
+            || (hand_off.subgraph.estimate.is_some() && pool.spare_width() > 0 && pool.free_member(hand_off).is_some())
             || !pool.gains_by_queueing(id, &hand_off.subgraph)
         {
             return None;
@@ -308,7 +310,7 @@ impl Placement {
         // The last first, so that the turn can't pass over one.
         let stranded: Vec<HandOffId> = leaving.flat_map(Member::queued).collect();
         stranded.into_iter().rev().for_each(|hand_off| self.recall(hand_off));
-        let suspects = self.pools[id].members.shedding().filter(|(_, it)| it.accuser.is_some() || it.is_retiring);
+        let suspects = self.pools[id].members.shedding().filter(|(_, it)| it.is_suspect());
         for hand_off in suspects.flat_map(|(_, member)| member.queued()).collect::<Vec<_>>().into_iter().rev() {
             self.consider_recall(hand_off);
         }

@@ -81,6 +81,7 @@ impl Placement {
         }
         self.relieve_still_pools();
         self.preempt_pools();
+        self.review_choking();
         self.release_unused_members();
         self.end_long_waits_for_runners();
         let working = self.children.iter_mut().filter(|(_, child)| child.working).map(|(&engine, child)| {
@@ -141,6 +142,7 @@ impl Placement {
             },
         );
         self.note_heard(peer.id);
+        self.note_if_slow(peer.id);
     }
 
     pub(super) fn adopt(&mut self, peer: Peer, purpose: Purpose) {

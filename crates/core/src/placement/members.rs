@@ -27,6 +27,8 @@ pub(super) struct Member {
     /// An item that is slow here. Until it has run elsewhere, the engine takes no more.
     pub accuser: Option<HandOffId>,
     pub is_silent: bool,
+    /// See [`super::choking`].
+    pub is_choked: bool,
     /// The silent member whose place it is ready to take.
     pub reserve_for: Option<EngineId>,
     /// The dormant runner that it is.
@@ -38,6 +40,15 @@ pub(super) struct Member {
 impl Member {
     pub fn is_staying(&self) -> bool {
         !self.leaving && !self.is_retiring && self.reserve_for.is_none()
+    }
+
+    pub fn is_barred(&self) -> bool {
+        self.accuser.is_some() || self.is_silent || self.is_choked
+    }
+
+    /// Whether what is queued for it had better go elsewhere.
+    pub fn is_suspect(&self) -> bool {
+        self.accuser.is_some() || self.is_retiring || self.is_choked
     }
 
     pub fn queued(&self) -> impl Iterator<Item = HandOffId> {
@@ -126,7 +137,7 @@ impl Members {
 
     /// Results that can't leave would fill the engine's disk.
     pub fn takes_no_items(&self, member: &Member) -> bool {
-        member.accuser.is_some() || member.is_silent || member.returning() >= self.returning_max
+        member.is_barred() || member.returning() >= self.returning_max
     }
 
     pub fn free_slots_of(&self, member: &Member) -> usize {
@@ -145,9 +156,7 @@ impl Members {
     /// Those that would be among them if they had returned their results.
     pub fn free_but_for_results(&self) -> impl Iterator<Item = (EngineId, &Member)> {
         let full = self.returning.range((self.returning_max, 0)..).map(|&(_, engine)| (engine, &self.all[&engine]));
-        full.filter(|(_, it)| {
-            it.is_staying() && it.accuser.is_none() && !it.is_silent && it.lanes.len() < self.slots_for(&it.needs)
-        })
+        full.filter(|(_, it)| it.is_staying() && !it.is_barred() && it.lanes.len() < self.slots_for(&it.needs))
     }
 
     /// Those that run nothing.
@@ -159,7 +168,7 @@ impl Members {
         self.reserves.range((silent, 0)..=(silent, EngineId::MAX)).map(|&(_, engine)| (engine, &self.all[&engine]))
     }
 
-    /// Those that are leaving, retiring or accused.
+    /// Those that are leaving or suspect.
     pub fn shedding(&self) -> impl Iterator<Item = (EngineId, &Member)> {
         self.shedding.iter().map(|&engine| (engine, &self.all[&engine]))
     }
@@ -240,7 +249,7 @@ impl Members {
             free: (free_slots > 0).then_some((member.lanes.len(), member.used, engine)),
             returning: (member.returning() > 0).then_some((member.returning(), engine)),
             idle: member.running.is_empty().then_some(engine),
-            shedding: (member.leaving || member.is_retiring || member.accuser.is_some()).then_some(engine),
+            shedding: (member.leaving || member.is_suspect()).then_some(engine),
             reserve: member.reserve_for.map(|silent| (silent, engine)),
             is_silent: member.is_silent,
         }

@@ -7,6 +7,7 @@
 
 mod admission;
 mod berths;
+mod choking;
 mod enlarging;
 mod giving_way;
 mod guests;
@@ -19,6 +20,7 @@ mod leasing;
 mod members;
 mod moving;
 mod notice;
+mod outlook;
 mod overtaking;
 mod passing;
 mod pools;
@@ -32,9 +34,11 @@ mod validation;
 mod waking;
 
 pub(crate) use admission::Supply;
+pub(crate) use choking::LINK_SHARE_MAX;
 pub(crate) use hand_offs::{Home, Subgraph};
 pub(crate) use hosts::{Hosts, Urgency};
 pub use lease::{Leases, Renewals};
+pub(crate) use outlook::Estimate;
 pub(crate) use pools::{PoolLifetime, PoolUse};
 pub(crate) use remains::Remnant;
 
@@ -170,6 +174,8 @@ pub(crate) struct Placement {
     stop_at: Time,
     service: holders::Service,
     giving_way: giving_way::GivingWay,
+    choking: choking::Choking,
+    outlook_due: Option<Time>,
     first_held: passing::FirstHeld,
 }
 
@@ -209,6 +215,8 @@ impl Placement {
             stop_at: Time::MAX,
             service: holders::Service::Working,
             giving_way: Default::default(),
+            choking: Default::default(),
+            outlook_due: None,
             first_held: Default::default(),
         }
     }
@@ -234,6 +242,8 @@ impl Placement {
             .min(self.next_watch)
             .min(self.vigil.due)
             .min(self.stop_at)
+            .min(self.outlook_due.unwrap_or(Time::MAX))
+            .min(self.choking.relief_at.unwrap_or(Time::MAX))
     }
 
     pub fn parent(&self) -> Peer {

@@ -38,7 +38,7 @@ type ByChain = (Reverse<u32>, Vec<u64>, HandOffId);
 #[derive(Debug)]
 pub(super) struct Request {
     pub want: u64,
-    made_at: Time,
+    pub made_at: Time,
     pub optional: bool,
     pub dormant: Option<RunnerId>,
     pub needs: Needs,
@@ -194,7 +194,8 @@ impl Pool {
 
     /// An item that has failed waits for another engine, if there is one.
     pub(super) fn avoided_by<'a>(&self, item: &'a HandOff) -> &'a [EngineId] {
-        let has_other = || self.members_for(&item.pool_needs).any(|(engine, _)| !item.failed_on.contains(engine));
+        let has_other =
+            || self.members_for(&item.pool_needs).any(|(engine, it)| !item.failed_on.contains(engine) && !it.is_choked);
         if !item.failed_on.is_empty() && has_other() { &item.failed_on } else { &[] }
     }
 
@@ -439,6 +440,7 @@ impl Placement {
         let Some(pool) = self.pools.get_mut(id) else { return };
         pool.is_due = false;
         self.review_reserves(id);
+        self.choke_members(id);
         self.give_way(id);
         self.ask_for_runners(id);
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
@@ -455,6 +457,7 @@ impl Placement {
             let ((hand_off, engine), lane) = (self.match_berths(id, hand_off, engine), self.outbox.new_id());
             self.enter_lane(id, hand_off, engine, lane);
         }
+        self.watch_outlook(id);
         self.place_before_returning(id);
         self.serve_early_users(id);
         self.serve_followers(id);

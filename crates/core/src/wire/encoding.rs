@@ -39,9 +39,9 @@ pub(crate) fn unpack_pieces(bytes: Bytes) -> Option<Vec<Piece>> {
 impl Message {
     fn pieces(&self) -> &[Piece] {
         match &self.0 {
-            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunks { pieces, .. } => {
-                pieces
-            }
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. }
+            | Body::Chunks { pieces, .. }
+            | Body::Padding { pieces, .. } => pieces,
             _ => &[],
         }
     }
@@ -49,9 +49,9 @@ impl Message {
     /// Its stream data, if it is of a kind that has any.
     pub fn pieces_mut(&mut self) -> Option<&mut Vec<Piece>> {
         match &mut self.0 {
-            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. } | Body::Chunks { pieces, .. } => {
-                Some(pieces)
-            }
+            Body::Downstream { news: Downstream::Batch(Batch { pieces, .. }), .. }
+            | Body::Chunks { pieces, .. }
+            | Body::Padding { pieces, .. } => Some(pieces),
             _ => None,
         }
     }

@@ -89,6 +89,8 @@ pub(crate) enum Note {
     },
     /// To a holder: this much of what it sent has arrived.
     Received(u64),
+    /// To a holder: it will be made again, so send it to nobody.
+    Abandoned(ChunkName),
     /// To a holder: send nobody to me any more.
     Withdrawn,
     /// From a holder: ask this engine, and in this way.

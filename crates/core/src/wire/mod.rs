@@ -1,12 +1,14 @@
 //! What engines say to one another. The order of fields and variants is the wire format.
 
 mod encoding;
+mod gauging;
 pub(crate) mod journal;
 mod lending;
 mod packed;
 mod shallow;
 
 pub(crate) use encoding::{pack_pieces, unpack_pieces};
+pub(crate) use gauging::{Flow, Gauge, SlowHost};
 pub(crate) use lending::{Asking, ChunkName, Loan, Note, Portion};
 pub(crate) use packed::PackedUpdates;
 
@@ -59,6 +61,12 @@ pub(crate) enum Body {
     /// More of the checkpoints of a [`Start`], and the request for them.
     Instalment(PackedUpdates),
     NextInstalment,
+    Gauge(Gauge),
+    /// Part of a probe of a link.
+    Padding {
+        #[serde(skip)]
+        pieces: Vec<Piece>,
+    },
 }
 
 impl Body {

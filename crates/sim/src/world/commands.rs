@@ -75,6 +75,7 @@ impl World<'_> {
         let attempt = self.history[&script.name].len();
         let ends_at = self.now
             + Time::from_millis(script.works_ms + if attempt == 0 { script.straggles_ms } else { 0 })
+                .mul_f64(self.hosts.slowness_of(engine))
             + self.scenario.extra_work(&script.name);
         if let Some(saved) = self.machine(engine).commands[&id].saved.filter(|_| attempt > 0) {
             self.cut_off_attempts(&script.name, saved.stdout_bytes);

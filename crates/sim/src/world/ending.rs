@@ -63,7 +63,8 @@ impl World<'_> {
     pub(super) fn start_root(&mut self) -> Checked {
         self.root = self.incarnation * IDS_PER_INCARNATION;
         let lasting = Weather { strikes: Default::default(), ambushes: Default::default(), ..self.weather.clone() };
-        let disturbed = !lasting.is_calm() || matches!(self.meddling, Meddling::Mangle(_));
+        let disturbed =
+            !lasting.is_calm() || self.hosts.has_slow_link() || matches!(self.meddling, Meddling::Mangle(_));
         self.effort = Effort { disturbed, is_resumed: self.incarnation > 0, ..Effort::default() };
         self.incarnation += 1;
         self.era.is_cancelled = false;

@@ -98,7 +98,7 @@ impl World<'_> {
         }
         let registry = storage::registry((id == self.root).then_some(&self.storage));
         Setup {
-            me: peer(id),
+            me: self.peer(id),
             pid: id as u32,
             host_name: None,
             nonce: self.cache.runs() << 48 | id,

@@ -8,6 +8,7 @@ mod commands;
 mod ending;
 mod faults;
 mod holding;
+mod hosts;
 mod journal;
 mod machine;
 mod network;
@@ -28,6 +29,7 @@ use crate::storage::Storage;
 use crate::{Tally, Tracer};
 pub use cache::Cache;
 use ending::Phase;
+pub use hosts::{Host, draw_hosts};
 use journal::Journal;
 use machine::{Machine, Task};
 pub use network::Meddling;
@@ -49,6 +51,8 @@ enum Due {
     On(EngineId, Task),
     Runner(RunnerId, RunnerTask),
     Deliver(Letter),
+    /// A segment from the first has crossed to the second.
+    Segment((EngineId, EngineId)),
     /// From the root with this id.
     Order(EngineId, Order),
     Boot(EngineId),
@@ -85,6 +89,7 @@ pub struct World<'a> {
     machines: BTreeMap<EngineId, Machine>,
     runners: BTreeMap<RunnerId, Runner>,
     network: Network,
+    hosts: hosts::Hosts,
     meddling: Meddling<'a>,
     orchestrator: Orchestrator,
     quiet: quiet::Quiet,
@@ -139,6 +144,7 @@ impl<'a> World<'a> {
             machines: BTreeMap::new(),
             runners: BTreeMap::new(),
             network: Network::default(),
+            hosts: hosts::Hosts::new(scenario.hosts.clone()),
             meddling: Meddling::None,
             orchestrator: Orchestrator::default(),
             quiet: Default::default(),
@@ -224,6 +230,7 @@ impl<'a> World<'a> {
             Due::Runner(runner, task) => self.run_runner(runner, task)?,
             Due::Revive(engine) => self.revive(engine)?,
             Due::Deliver(letter) => self.deliver(letter)?,
+            Due::Segment(pair) => self.send_segment(pair),
             Due::Order(root, order) => self.take_order(root, order),
             Due::Boot(engine) => self.boot(engine)?,
             Due::Terminate(engine) => self.kill(engine, true),

@@ -1,6 +1,6 @@
 //! Carries encoded messages. Control keeps its order between two engines, and bulk data doesn't.
 
-use super::machine::{Task, peer};
+use super::machine::Task;
 use super::stalls::LeaseTask;
 use super::{Checked, Due, World};
 use crate::check::{Check, Failure, Lie, Vouch};
@@ -86,12 +86,13 @@ impl Network {
 
 impl World<'_> {
     pub(super) fn send(&mut self, from: EngineId, to: EngineId, mut message: Message) {
-        let sizes = message.pieces_mut().into_iter().flatten().map(|piece| piece.size());
-        *self.network.sent_bytes.entry(from).or_default() += sizes.sum::<usize>();
+        let size = message.pieces_mut().into_iter().flatten().map(|piece| piece.size()).sum::<usize>();
+        *self.network.sent_bytes.entry(from).or_default() += size;
+        let waits_for_link = self.waits_for_link(from, to, size as u64);
         self.effort.guesses.note_message(from, to, &message);
         self.effort.flows.extend(message.moves_data().then_some((from, to)));
         let (timing, has_data) = (&self.scenario.timing, message.pieces_mut().is_some_and(|pieces| !pieces.is_empty()));
-        let bulk = message.is_bulk() || (timing.overtaking && has_data && self.dice.percent(70));
+        let bulk = message.is_bulk() || waits_for_link || (timing.overtaking && has_data && self.dice.percent(70));
         let mut time = self.soon(if bulk { timing.bulk } else { timing.control });
         let link = self.network.links.entry((from, to)).or_default();
         if !bulk {
@@ -100,6 +101,9 @@ impl World<'_> {
         }
         let (bytes, vouch) = (message.encode().concat().into(), self.leases.vouch(from, to, self.now));
         let letter = Letter { from, to, bytes, epoch: link.epoch, is_urgent: false, vouch };
+        if waits_for_link {
+            return self.queue_for_link((from, to), letter, size as u64, time - self.now);
+        }
         if self.scenario.has_stalls && message.renews_lease() {
             let time = self.soon(timing.control);
             self.at(time, Due::Deliver(Letter { is_urgent: true, ..letter.clone() }));
@@ -149,7 +153,7 @@ impl World<'_> {
 
     fn hand_over(&mut self, letter: &Letter, message: Message) -> Checked {
         self.leases.received(letter.to, letter.from, letter.vouch);
-        let from = peer(letter.from);
+        let from = self.peer(letter.from);
         if letter.is_urgent {
             return self.perform(letter.to, Task::Lease(LeaseTask::Message(from, message.into())));
         }
@@ -167,7 +171,7 @@ impl World<'_> {
         self.record.lie = Some(Lie { field: mangled.field, refused: false });
         (self.record.destruction, self.network.is_lying) = (true, true);
         // It vouches for nothing, since it may have taken the place of an adoption.
-        let input = Input::Message { from: peer(letter.from), message: mangled.message };
+        let input = Input::Message { from: self.peer(letter.from), message: mangled.message };
         let result = self.perform(letter.to, Task::Input(input));
         self.network.is_lying = false;
         result

@@ -1,7 +1,7 @@
 //! Starts engines after a delay, unless it refuses or is full.
 
 use super::ending::Phase;
-use super::machine::{Task, peer};
+use super::machine::Task;
 use super::{Checked, Due, World};
 use crate::ambush::Cue;
 use offshoot_core::{Engine, EngineId, Input, Time};
@@ -74,7 +74,8 @@ impl World<'_> {
                     self.ask_to_give_way(keep as usize);
                 }
             }
-            Order::Arrived { .. } | Order::Shun { .. } | Order::Unmet { .. } => {}
+            Order::Shun { engine } => self.shun(engine),
+            Order::Arrived { .. } | Order::Unmet { .. } => {}
             Order::Quiesce { roots } => self.quiesce(roots),
             Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
             Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
@@ -204,7 +205,8 @@ impl World<'_> {
 
     fn launch_child(&mut self, engine: EngineId, runner: Option<RunnerId>) -> Checked {
         self.leases.born(engine, self.now);
-        let root = peer(self.root);
+        self.choose_host(engine);
+        let root = self.peer(self.root);
         self.launch(engine, |setup, now| {
             let core = Engine::child(setup, root, now);
             Ok(if runner.is_some() { core.with_recorder() } else { core })

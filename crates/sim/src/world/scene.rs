@@ -313,6 +313,12 @@ impl<'a> Scene<'a> {
         must(self.world.inflict(hazard, engine));
     }
 
+    /// Of [`crate::Story::on_hosts`], by its place there.
+    pub fn host_mut(&mut self, place: usize) -> &mut super::Host {
+        self.world.effort.disturbed = true;
+        &mut self.world.hosts.all[place]
+    }
+
     /// For this long the root has no answer to whether the run is its own. Its state must be in a bucket.
     pub fn silence_store_ms(&mut self, milliseconds: u64) {
         self.world.silence_store(self.now() + Time::from_millis(milliseconds));

@@ -47,6 +47,14 @@ impl Ended {
     }
 }
 
+/// With the head, and where its outputs begin.
+pub(super) fn lineage_in(node: &Node) -> Option<(&Lineage, u64, &[Pos])> {
+    match &node.state {
+        State::Each(each) => Some((&each.lineage, each.head, &each.head_outs)),
+        _ => node.ended_each.as_ref().map(|ended| (&ended.lineage, ended.head, &ended.head_outs[..])),
+    }
+}
+
 pub(super) fn lineage_of(node: &mut Node) -> Option<&mut Lineage> {
     match &mut node.state {
         State::Each(each) => Some(&mut each.lineage),
@@ -118,13 +126,8 @@ impl<'a> Keeper<'a> {
         self.execution.each(self.id)
     }
 
-    /// With the head, and where its outputs begin.
     pub(super) fn lineage(&self) -> Option<(&Lineage, u64, &[Pos])> {
-        let node = &self.execution.nodes[self.id];
-        match &node.state {
-            State::Each(each) => Some((&each.lineage, each.head, &each.head_outs)),
-            _ => node.ended_each.as_ref().map(|ended| (&ended.lineage, ended.head, &ended.head_outs[..])),
-        }
+        lineage_in(&self.execution.nodes[self.id])
     }
 
     /// Takes the item that was the head. Going back to it must have nothing to undo but its place in the outputs.

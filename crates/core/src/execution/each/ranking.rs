@@ -12,7 +12,7 @@ use crate::Time;
 use crate::execution::durations::{Estimates, ITEMS_MAX, Sample};
 use crate::execution::hand_offs::pool_owner;
 use crate::execution::{Execution, FrameId, NodeId, Parent, State};
-use crate::placement::Urgency;
+use crate::placement::{Estimate, Urgency};
 use crate::plan::Contents;
 use offshoot_fleet::blank_items;
 use offshoot_graph::{FileHeader, Op, Piece, Shape, Type, Value, eval, item};
@@ -76,11 +76,12 @@ impl Queue {
     }
 
     /// None while an item that has to run again waits, and if no file needs to pass the first.
-    fn most_urgent(&self, slowness: f32, width: u64) -> Option<u64> {
+    fn most_urgent(&self, slowness: f32, width: u64, end: Option<f32>) -> Option<u64> {
         let left = self.work_left as f32 / width as f32;
         let queue = self.by_chain.iter().map(|&(_, number)| (self.urgencies[&number], number));
         let queue = queue.take_while(|(it, _)| !it.is_file || it.chain >= left * PASSING_SHARE);
-        Urgency::choose(queue, slowness, left).filter(|_| self.by_chain.len() == self.numbers.len())
+        Urgency::choose(queue, slowness, left.max(end.unwrap_or(0.0)))
+            .filter(|_| self.by_chain.len() == self.numbers.len())
     }
 }
 
@@ -110,6 +111,8 @@ pub(super) struct Ranking {
     urgencies: BTreeMap<u64, Urgency>,
     /// Those of them that have yet to reach a pool.
     on_the_way: BTreeSet<u64>,
+    /// Of running items, if it goes by their lengths.
+    lengths: BTreeMap<u64, Estimate>,
     /// Where each has worked longest.
     hosts: BTreeMap<u64, (Time, IpAddr)>,
     /// The items that have passed others, and aren't joined.
@@ -158,6 +161,7 @@ impl Ranking {
             gathers_until,
             urgencies,
             on_the_way,
+            lengths: BTreeMap::new(),
             hosts,
             early,
             forfeits,
@@ -169,6 +173,7 @@ impl Ranking {
         self.held.take(number);
         self.urgencies.remove(&number);
         self.on_the_way.remove(&number);
+        self.lengths.remove(&number);
         self.hosts.remove(&number).map(|(_, host)| host)
     }
 }
@@ -345,12 +350,19 @@ pub(super) fn take_next(execution: &mut Execution, id: NodeId, first: u64) -> u6
         || execution.streams.is_half_full() || execution.budget.is_crowded_with_results() || execution.is_held_back(id);
     let chosen = ranking.filter(|_| !is_piling_up()).and_then(|ranking| {
         let slowness = execution.placement.slowness_of_free_slot(pool_owner(id), ranking.on_the_way.len());
-        each.links.as_ref().map_or(&ranking.held, |links| &links.ready).most_urgent(slowness, each.width)
+        let queue = each.links.as_ref().map_or(&ranking.held, |links| &links.ready);
+        let is_timed = ranking.measure == Some(Measure::Length) && slowness > 1.0;
+        let end = is_timed.then(|| execution.placement.soonest_end(pool_owner(id), queue.work_left as f32));
+        queue.most_urgent(slowness, each.width, end.flatten())
     });
     let (number, Each { links, ranking, head, .. }) = (chosen.unwrap_or(first), execution.each(id));
     let queue = links.as_mut().map(|links| &mut links.ready).or(ranking.as_mut().map(|ranking| &mut ranking.held));
-    let urgency = queue.expect("it has a queue").take(number);
+    let queue = queue.expect("it has a queue");
+    let (urgency, left) = (queue.take(number), queue.work_left as f32);
     if let Some((ranking, urgency)) = ranking.as_mut().zip(urgency) {
+        if ranking.measure == Some(Measure::Length) && !urgency.is_file {
+            ranking.lengths.insert(number, Estimate { own: urgency.own, tail: urgency.chain - urgency.own, left });
+        }
         // In a pool, an item with none goes first. A file that keeps its place must not pass those that are urgent.
         let in_order = urgency.is_file.then_some(Urgency { chain: 0.0, own: 0.0, ..urgency });
         ranking.urgencies.extend(chosen.map(|_| urgency).or(in_order).map(|urgency| (number, urgency)));
@@ -404,6 +416,19 @@ pub(in crate::execution) fn urgency_of(execution: &mut Execution, id: NodeId) ->
     })
 }
 
+/// For a scope that is being handed off: that of the innermost item around it.
+pub(in crate::execution) fn estimate_of(execution: &Execution, id: NodeId) -> Option<Estimate> {
+    execution
+        .ancestry(execution.nodes[id].frame)
+        .find_map(|frame| match execution.frames[frame].parent {
+            Parent::Item { node, number, .. } => {
+                Some(ranking_of(execution, node).and_then(|it| it.lengths.get(&number)))
+            }
+            _ => None,
+        })?
+        .copied()
+}
+
 /// A hand-off has finished on this host.
 pub(in crate::execution) fn note_host(execution: &mut Execution, id: NodeId, host: IpAddr) {
     let work = (execution.nodes[id].worked, host);
@@ -426,6 +451,7 @@ pub(in crate::execution) fn learn(execution: &mut Execution, frame: FrameId, wor
     let (key, numbers) = (key_of(execution, id, value), [execution.item_numbers(id), vec![number]].concat());
     let milliseconds = (!worked.is_zero()).then(|| u32::try_from(worked.as_millis()).unwrap_or(u32::MAX).max(1));
     execution.durations.note(&name, numbers, Sample { key, milliseconds, host: milliseconds.and(host) });
+    execution.durations.note_finish(&name, execution.now);
     let expected =
         ranking_of(execution, id).filter(|it| it.may_use_lengths).and_then(|it| it.estimates.as_ref()?.get(key));
     if let (Some(host), Some(took), Some(expected @ TELLING_MILLISECONDS_MIN..)) = (host, milliseconds, expected) {

@@ -39,6 +39,7 @@ pub(super) enum Fetch {
 /// An engine that has been asked for chunks.
 #[derive(Debug)]
 struct Supplier {
+    peer: Peer,
     asked: BTreeSet<ChunkName>,
     heard_at: Time,
     served_at: Time,
@@ -224,8 +225,14 @@ impl Shelf {
         if entry.shared {
             self.fetches.referrers.insert(entry.holder);
         }
-        let fresh =
-            || Supplier { asked: BTreeSet::new(), heard_at: self.now, served_at: self.now, answer_due: None, bytes: 0 };
+        let fresh = || Supplier {
+            peer: from,
+            asked: BTreeSet::new(),
+            heard_at: self.now,
+            served_at: self.now,
+            answer_due: None,
+            bytes: 0,
+        };
         let supplier = self.fetches.suppliers.entry(from.id).or_insert_with(fresh);
         supplier.asked.insert(name);
         supplier.bytes += entry.span.length;
@@ -292,7 +299,7 @@ impl Shelf {
             self.fetches.note_answer(from.id, self.now);
             self.report_long_line(from, name);
             let is_shunned = self.fetches.shunned.get(&to.id).is_some_and(|&until| self.now < until);
-            match is_shunned || to.id == self.me.id {
+            match is_shunned || self.is_behind_slow_link(to) || to.id == self.me.id {
                 true => self.ask(name, None, Asking::MayWait),
                 false => self.ask(name, Some(to), asking),
             }
@@ -321,6 +328,14 @@ impl Shelf {
         entry.lender.into_iter().for_each(|lender| self.tell(lender.peer, Note::Lost(name)));
         self.fetches.lost.insert(name);
         self.fetches.review_soon(self.now);
+    }
+
+    /// Those that are only in a line are passed over.
+    pub(super) fn leave_slow_suppliers(&mut self) {
+        let asked = self.fetches.suppliers.iter().filter(|(_, it)| self.is_behind_slow_link(it.peer));
+        let asked = asked.flat_map(|(&engine, it)| it.asked.iter().map(move |&name| (engine, name)));
+        let relayed = Vec::from_iter(asked.filter(|(engine, name)| self.entries[name].holder.id != *engine));
+        relayed.into_iter().for_each(|(engine, name)| self.pass_over(engine, name));
     }
 
     pub(super) fn stop_fetching_from(&mut self, engine: EngineId) {

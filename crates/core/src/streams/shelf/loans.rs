@@ -82,6 +82,7 @@ impl Shelf {
         if !was_borrower {
             return;
         }
+        entry.has_been_fetched |= loans > 0;
         if !entry.borrowers.contains(from.id) {
             self.detours.note_copy(from, name);
             self.lent -= usize::from(entry.borrowers.is_empty());

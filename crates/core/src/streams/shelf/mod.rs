@@ -19,6 +19,7 @@ mod pace;
 mod second_copies;
 mod serving;
 mod slices;
+mod slow_hosts;
 mod storing;
 
 use super::{StreamId, Whereabouts};
@@ -86,6 +87,8 @@ struct Entry {
     is_spread: bool,
     /// Whether making it again would take a command.
     is_costly: bool,
+    /// Whether a borrower has had all that it wanted of it.
+    has_been_fetched: bool,
     /// As in a [`Loan`], and whether this engine has found nothing there.
     address: Option<Bytes>,
     has_missed_cache: bool,
@@ -173,6 +176,7 @@ pub(super) struct Shelf {
     keeping: second_copies::Keeping,
     expected: expected::Expected,
     serving: Serving,
+    slow_hosts: BTreeMap<std::net::IpAddr, crate::wire::SlowHost>,
     lines: lines::Lines,
     storage: Storage,
     notes: BTreeMap<EngineId, (Peer, Vec<Note>)>,
@@ -201,6 +205,7 @@ impl Shelf {
             keeping: Default::default(),
             expected: Default::default(),
             serving,
+            slow_hosts: BTreeMap::new(),
             lines,
             storage,
             notes,
@@ -318,6 +323,7 @@ impl Shelf {
             Note::Recall { insists } => self.on_recall(from, insists),
             Note::Fetch { name, asking } => self.on_fetch(from, name, asking),
             Note::Received(bytes) => self.on_received(from, bytes),
+            Note::Abandoned(name) => self.on_abandoned(name),
             Note::Withdrawn => self.on_withdrawn(from.id),
             Note::Redirect { name, to, asking } => self.on_redirect(from, name, to, asking),
             Note::Detour { name, to } => self.on_detour(from, name, to),
@@ -365,6 +371,7 @@ impl Shelf {
             shared,
             is_spread: false,
             is_costly: false,
+            has_been_fetched: false,
             address,
             has_missed_cache: false,
             held: Weak::new(),

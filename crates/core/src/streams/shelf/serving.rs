@@ -40,6 +40,8 @@ struct Customer {
     /// When it was last sent one, in the order of all that have been.
     turn: u64,
     urgency: Option<Urgency>,
+    /// Its own link is what holds it up, so what it has been sent holds nobody else up.
+    is_slow: bool,
 }
 
 #[derive(Debug, Default)]
@@ -88,8 +90,9 @@ impl Serving {
         let Some(customer) = self.customers.get_mut(&engine) else { return };
         let (before, after) = (customer.unconfirmed, change(customer.unconfirmed));
         (customer.unconfirmed, self.unconfirmed) = (after, self.unconfirmed - before + after);
-        self.on_its_way = self.on_its_way - self.moving.remove(engine).map_or(0, |_| before) + after;
-        if after > 0 {
+        self.on_its_way -= self.moving.remove(engine).map_or(0, |_| before);
+        if after > 0 && !customer.is_slow {
+            self.on_its_way += after;
             self.moving.insert(engine, customer.heard_at + STALL + customer.round_trip.unwrap_or_default());
         }
     }
@@ -151,6 +154,7 @@ impl Shelf {
             round_trip: None,
             turn: 0,
             urgency: None,
+            is_slow: self.slow_hosts.get(&to.address.ip()).is_some_and(|it| it.receives.is_some()),
         };
         self.serving.customers.entry(to.id).or_insert_with(fresh).queue.push_back(portion);
         self.rank_customer(to.id);
@@ -193,8 +197,11 @@ impl Shelf {
         while let Some(&(_, engine)) = self.serving.ready.first().filter(|_| self.serving.unconfirmed < allowed) {
             let customer = &self.serving.customers[&engine];
             let window = self.serving.pace.window(customer.round_trip.unwrap_or_default());
-            if customer.unconfirmed > allowed / 2 || (customer.unconfirmed > 0 && !self.serving.moving.contains(engine))
-            {
+            let is_stalled = match customer.is_slow {
+                true => customer.unconfirmed >= self.limits.chunk_bytes_max,
+                false => customer.unconfirmed > 0 && !self.serving.moving.contains(engine),
+            };
+            if customer.unconfirmed > allowed / 2 || is_stalled {
                 // Its next confirmation brings it back.
                 self.serving.ready.pop_first();
             } else if self.serving.on_its_way >= window.max(self.limits.chunk_bytes_max) {
@@ -246,6 +253,15 @@ impl Shelf {
             outbox.send(to, Body::Chunks { portions, pieces });
         }
         self.serving.customers[&engine].queue.len() < waiting
+    }
+
+    pub(super) fn review_slow_customers(&mut self) {
+        for engine in Vec::from_iter(self.serving.customers.keys().copied()) {
+            let customer = self.serving.customers.get_mut(&engine).expect("it is a customer");
+            customer.is_slow = self.slow_hosts.get(&customer.peer.address.ip()).is_some_and(|it| it.receives.is_some());
+            self.serving.set_unconfirmed(engine, |same| same);
+            self.rank_customer(engine);
+        }
     }
 
     pub(super) fn on_received(&mut self, from: Peer, bytes: u64) {
