@@ -19,7 +19,7 @@ pub enum Cancel {
     Ended(Status),
 }
 
-/// That of one root. No later one reads it.
+/// That of one root. No later one reads it, unless that root has resumed itself.
 #[derive(Clone)]
 pub struct CancelNote(String);
 
@@ -41,6 +41,11 @@ impl CancelNote {
             crate::take_overs::announce(state.to_string_lossy().trim_end_matches('/')).map_err(Error::of)?;
         }
         Ok(Some(note))
+    }
+
+    /// Whether it holds a cancel that has had no answer.
+    pub fn is_asked(&self) -> Result<bool> {
+        Ok(notes::read(&self.0).map_err(Error::of)? == Some(encode(Cancel::Asked)))
     }
 
     /// `None` if there is none, or the store doesn't say in time.

@@ -388,13 +388,14 @@ impl Mirror {
         loop {
             let next = self.next.load(SeqCst);
             // A save may be there before its answer, and a fence after it. The successor may have removed that save too.
-            let beyond =
-                async { if self.tried.load(SeqCst) >= next { self.has_written(next + 1).await } else { Ok(None) } };
+            let is_saving = self.tried.load(SeqCst) >= next;
+            let beyond = async { if is_saving { self.has_written(next + 1).await } else { Ok(None) } };
             let (mut following, beyond) = try_join(self.has_written(next), beyond).await?;
             let mut last = next - 1;
             while following == Some(true) {
                 last += 1;
-                following = self.has_written(last + 1).await?;
+                // Each round more takes a slow store's time from the lease.
+                following = if is_saving && last == next { beyond } else { self.has_written(last + 1).await? };
             }
             if following.is_none() && beyond != Some(false) && self.is_own(last).await? {
                 return Ok(true);

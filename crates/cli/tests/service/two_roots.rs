@@ -254,6 +254,41 @@ fn a_plain_run_carries_on_with_its_secret_when_its_store_is_back() {
 
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_resumes_itself_heeds_the_cancel_that_it_had_missed() {
+    seaweed::with_bucket(|| {
+        let (mut place, other, state) = (Service::stopped(), Service::stopped(), "s3://test/missed-cancel");
+        let is_cut = reach_store_through_relay(&mut place);
+        let mut root = start_held(&place, state, "out", &["--lease=3s", IMPATIENT]);
+        *is_cut.write().unwrap() = true;
+        await_stop(&place);
+        assert_contains(other.command(&["cancel", state], 1).1, "will be cancelled");
+        place.release("a");
+        *is_cut.write().unwrap() = false;
+        assert_eq!(exit_code(&mut root), Some(130), "{}", place.read("said"));
+        assert_eq!(place.read("a.cleaned"), "cancelled\n");
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn a_root_that_could_not_resume_itself_also_ends_as_cancelled_when_it_holds_still() {
+    seaweed::with_bucket(|| {
+        let mut place = Service::stopped();
+        let is_cut = reach_store_through_relay(&mut place);
+        place.write("p.flow", &CLEANING.replacen("sh(", "stdin() | sh(", 1));
+        place.write("a.hold", "");
+        let words = ["run", "p.flow", &place.gate("a"), "out=out", "--lease=3s", "--state=s3://test/still-piped"];
+        let mut root = root(&place, &words);
+        place.await_starts("a", 1);
+        *is_cut.write().unwrap() = true;
+        await_stillness(&place);
+        signal(root.0.id(), "TERM");
+        assert_eq!(exit_code(&mut root), Some(130), "{}", place.read("said"));
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
 fn a_plain_run_carries_on_printing_to_a_pipe_when_its_store_is_back() {
     const PROGRAM: &str = r#"treatment main(gate: String) {
         range(2) | each(i => sh('''

@@ -17,6 +17,7 @@ use crate::masking::with_earlier_secrets;
 use crate::network::{Bootstrap, FLUSH_WAIT_MAX, Membership};
 use offshoot_cache::{Custody, Dispatcher, Hooks, Patron};
 use offshoot_core::{Engine, Input, JournalOrder, MainEnding, Outcome, Run, Setup, Status};
+use offshoot_custody::Hold;
 use offshoot_graph::{CommandOption, Op, Program};
 use offshoot_link::RunKeys;
 use offshoot_orchestrator::{Client, Local, LocalOptions, RunNames};
@@ -90,6 +91,10 @@ impl Live {
         root.store.check_commits_out_in(folder.clone());
         root.store.set_spool_quota(settings.limits.spool_bytes);
         settings.has_outside_orchestrator = !matches!(launch.orchestrator, Orchestrator::Local(_));
+        if root.store.can_be_taken_over() {
+            // Commands may run for as long as the hold, and a successor outwaits only the lease.
+            settings.lease = Hold::new(settings.lease, root.taken_at).lease();
+        }
         settings.root_seed = offshoot_os::random_id();
         let has_effects = has_effects(&program);
         let was_sealed = root.store.has_seal().map_err(Error::of_fault)?;
@@ -191,7 +196,7 @@ impl Live {
         let letterbox = Letterbox::new(root, &launch.id, launch.is_served);
         let ownership = Watch::new(root.store(), driver.clone(), letterbox, &settings);
         let state_url = root.place.to_string_lossy().into_owned();
-        let lookout = ownership.lookout(state_url, launch.bulletin.clone(), settings.lease, root.taken_at);
+        let lookout = ownership.lookout(state_url, launch.bulletin.clone(), root.taken_at);
         let has_commands = settings.single || offshoot_run::local_command(&program).is_some();
         let replaceable = lookout.replaceable(root, &launch.id, has_commands);
         let setup = Setup {
@@ -427,6 +432,9 @@ impl Live {
                 }
                 _ => returns = standing_loss.is_none(),
             }
+        } else if loss == Some(Loss::OutOfTouch) && root.reception.is_cancelled() && !has_failed && !is_served {
+            outcome.status = Status::Cancelled;
+            outcome.message = "the run was cancelled while its state was out of reach".into();
         }
         let is_confidential = has_secrets || has_login || root.store.has_read_login();
         cache.close(outcome.status != Status::Succeeded || !is_confidential);

@@ -25,10 +25,11 @@ use crate::process::Process;
 use control::Control;
 use events::{EventFile, Events, Line};
 use live::Live;
-use offshoot_core::{EngineId, Outcome, Secrets, Settings, Status};
+use offshoot_core::{EngineId, Outcome, Request, Secrets, Settings, Status};
 use offshoot_graph::{Location, Program, Value};
 use offshoot_orchestrator::LocalOptions;
 use offshoot_os::Stderr;
+use offshoot_run::cancels::{Cancel, CancelNote};
 use offshoot_run::term::{self, Term};
 use offshoot_run::{Error, Reason, Record, Refusal, folder};
 use offshoot_s3::limits::{stop_waiting, wait_again, within};
@@ -63,6 +64,8 @@ pub struct Root {
     records: Option<Records>,
     /// No later root can have fenced it before this.
     taken_at: Duration,
+    /// A cancel that it has heard in the place of the root which it was before an outage.
+    inherited_cancel: Option<CancelNote>,
 }
 
 /// Why a root didn't begin.
@@ -337,6 +340,15 @@ impl Successor {
         }
         // The first note may have expired while this process stood still.
         announce().map_err(Error::of)?;
+        let earlier_note = self.returns_after.and_then(|own| CancelNote::of(&state, &run_id, own));
+        let inherited_cancel = match earlier_note {
+            Some(note) if note.is_asked()? => {
+                note.answer(Cancel::Heard);
+                drop(reception.ask(Request::Cancel));
+                Some(note)
+            }
+            _ => None,
+        };
         Ok(Root {
             presence: Some(presence),
             process,
@@ -347,6 +359,7 @@ impl Successor {
             events,
             records: Some(records),
             taken_at,
+            inherited_cancel,
         })
     }
 }
@@ -386,7 +399,8 @@ impl Root {
             Ok(store)
         })?;
         let (place, state) = (state.into(), make_local_folder(state)?);
-        Ok(Self { presence: None, process, reception, place, state, store, events, records: None, taken_at })
+        let (presence, records, inherited_cancel) = Default::default();
+        Ok(Self { presence, process, reception, place, state, store, events, records, taken_at, inherited_cancel })
     }
 
     /// Lets others find a new run, and cancel it. It must come before [`Root::run`].

@@ -89,8 +89,14 @@ pub struct Letterbox {
 
 impl Letterbox {
     pub fn new(root: &Root, run_id: &str, is_served: bool) -> Self {
-        let note = CancelNote::of(&root.place, run_id, root.store.incarnation());
-        Self { note, reception: root.reception.clone(), is_served, answer: Mutex::default() }
+        let answer = root.inherited_cancel.is_some().then_some(Cancel::Heard).into();
+        let own_note = || CancelNote::of(&root.place, run_id, root.store.incarnation());
+        Self {
+            note: root.inherited_cancel.clone().or_else(own_note),
+            reception: root.reception.clone(),
+            is_served,
+            answer,
+        }
     }
 
     fn look(&self, patience: Duration) {
@@ -138,11 +144,11 @@ impl Watch {
 
     /// Call it before the core journals anything. It blocks if the machine's last pulse is old.
     /// The root began to take the run at `taken_at`.
-    pub fn lookout(&self, state: String, bulletin: Option<PathBuf>, lease: Duration, taken_at: Duration) -> Lookout {
-        let may_use_pulses = lease == self.lease && lease <= PULSE_LIFE;
+    pub fn lookout(&self, state: String, bulletin: Option<PathBuf>, taken_at: Duration) -> Lookout {
+        let may_use_pulses = self.lease <= PULSE_LIFE;
         let pulses = bulletin.as_ref().filter(|_| may_use_pulses).and_then(|it| Pulses::open(prefix_of(&state), it));
         let pulse = pulses.as_ref().and_then(|pulses| self.recent_pulse(pulses, self.lease / 4));
-        let hold = Hold::new(lease, pulse.map_or(taken_at, |pulse| pulse.time.min(taken_at)));
+        let hold = Hold::new(self.lease, pulse.map_or(taken_at, |pulse| pulse.time.min(taken_at)));
         Lookout { state, bulletin, pulses: pulse.and(pulses), hold }
     }
 

@@ -5,9 +5,9 @@ use super::{reply, serve_bodies};
 use crate::support::processes::Signal;
 use crate::support::*;
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A root asks this often before its lease is over.
 const QUESTIONS: usize = 3;
@@ -140,6 +140,40 @@ fn a_roots_own_command_is_gone_before_a_successor_starts_it_again() {
     assert_exits(&mut successor(&folder, &bucket), 0);
     first.kill().and_then(|()| first.wait()).unwrap();
     assert_eq!(folder.tally("start"), 2);
+}
+
+/// An ask reads the save and the free number after it, and then the save again. A third round would read that number twice.
+#[test]
+fn an_ask_behind_a_save_takes_two_rounds() {
+    static FOUND_MORE: AtomicIsize = AtomicIsize::new(0);
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    let deafness = Deafness::new(|request, status| {
+        if request.starts_with("GET") {
+            FOUND_MORE.fetch_add(if status.starts_with("404") { -1 } else { 1 }, SeqCst);
+        }
+        request.starts_with("PUT")
+    });
+    folder.write("p.flow", r#"treatment main() { sh("hold save; echo saved") | stdout() }"#);
+    let mut root = deafness.start_root(&folder, &bucket, "--lease 4s");
+    wait_until("the command runs", || folder.tally("save") > 0);
+    deafness.is_set.store(true, SeqCst);
+    folder.release("save");
+    deafness.await_kept(1);
+    wait_until("more asks than can be under way have each found more", || FOUND_MORE.load(SeqCst) > 6);
+    root.kill().and_then(|()| root.wait()).unwrap();
+}
+
+#[test]
+fn a_successor_outwaits_the_shortest_hold_however_short_the_lease() {
+    let (folder, bucket) = (Folder::new(), Arc::default());
+    folder.write("p.flow", r#"treatment main() { sh("hold work") }"#);
+    let mut first = Deafness::new(|_, _| false).start_root(&folder, &bucket, "--lease 100ms");
+    wait_until("the command runs", || folder.tally("work") > 0);
+    first.kill().and_then(|()| first.wait()).unwrap();
+    folder.release("work");
+    let began = Instant::now();
+    assert_exits(&mut successor(&folder, &bucket), 0);
+    assert!(began.elapsed() >= Duration::from_secs(1));
 }
 
 /// The successor's fences reach the store only once the root has taken their numbers, unless that is making way.

@@ -1,0 +1,12 @@
+# saving-root-asks-three-rounds
+
+Status: fixed
+Class: B
+Group: 10
+
+- **Found by** a model, on plain runs with 1.4 to 2.6 s a request. One lost three engines, and another failed for two lost `once` commands.
+  Around 3 s, a command on the root started 13 times, and once in 0.5.0.
+- **Cause.** While a save was under way, an ask read the number after it twice, and so took three rounds. Three of 2 s barely fit in the hold.
+- **Fix.** The first reading serves. A fence from before the ask can be no further on, and the root's own object is still read last.
+- **What is left.** [slow-store-restarts-command](slow-store-restarts-command.md).
+- **Test.** `an_ask_behind_a_save_takes_two_rounds`.
