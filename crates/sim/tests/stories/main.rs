@@ -14,6 +14,7 @@ mod editions;
 mod endings;
 mod engines;
 mod feeding;
+mod fetching_ahead;
 mod following;
 mod giving_way;
 mod gpus;
