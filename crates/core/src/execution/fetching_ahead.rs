@@ -7,7 +7,7 @@ use super::queueing::has_input;
 use super::sifting::Sifter;
 use super::{Execution, NodeId, Producer, State};
 use crate::Time;
-use crate::placement::HandOffId;
+use crate::placement::{HandOffId, Supply};
 use crate::plan::Contents;
 use crate::streams::{Errand, ReaderId, StreamId, Streams};
 use offshoot_graph::{CommandOption, Op};
@@ -81,10 +81,19 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
 /// The pool's `slots` then keep the commands to that width.
 pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots: usize) -> u64 {
     let is_hidden = width > 1 && slots as u64 <= width && !execution.nodes[id].step().contents.has(Contents::ONCE);
-    match is_hidden && has_input(execution, id) && !execution.is_unending_user(id) {
-        true => slots.saturating_mul(files_of(execution, id).map_or(1, |_| ROUNDS_AHEAD)) as u64,
-        false => 0,
-    }
+    let rounds = match files_of(execution, id) {
+        _ if !is_hidden || !has_input(execution, id) || execution.is_unending_user(id) => 0,
+        Some(files) if execution.streams.is_direct() && is_filtered(execution, files) => ROUNDS_AHEAD,
+        // Other inputs may have to wait here as bytes, and would keep those of earlier items from ending.
+        _ => usize::from(execution.supply_of(id) == Supply::Ended && execution.streams.has_room_to_read_ahead()),
+    };
+    slots.saturating_mul(rounds) as u64
+}
+
+fn is_filtered(execution: &Execution, files: StreamId) -> bool {
+    let Producer::Node(step) = execution.producers[files] else { return false };
+    let op = execution.nodes.get(step).map(|node| &node.step().node.op);
+    matches!(op, Some(Op::Builtin { name, .. }) if &**name == "filter")
 }
 
 /// The hand-off waits for a slot, and more of its files may have come.

@@ -105,7 +105,13 @@ impl Streams {
         large.map(|(header, chunks)| FarFile { record: record(header), chunks }).collect()
     }
 
-    /// Says that the stream is an item's own part of an outer one. Its shared chunks count as unread only there.
+    /// Whether chunks travel by reference at all.
+    pub fn is_direct(&self) -> bool {
+        self.direct
+    }
+
+    /// Says that the stream is an item's own part of an outer one. Its shared chunks count as unread only there, so it runs
+    /// ahead however much of that is unread.
     pub fn note_excerpt(&mut self, id: StreamId) {
         let stream = &self.streams[id];
         let is_excerpt = !stream.shared && stream.buffer.references_from(0).next().is_some_and(|(_, it)| it.shared);

@@ -95,7 +95,7 @@ impl Streams {
         let awaits_stretch = self.awaits_stretch(id);
         let whole_quota = (stream.stall.stuck && stream.stall.starving) || awaits_stretch || self.must_come_whole(id);
         // What runs ahead only by choice leaves room on the engines that hold its chunks too.
-        let has_room = match whole_quota {
+        let has_room = match whole_quota || self.excerpts.contains(&id) {
             true => self.usage.unread_here < buffer / 2 + self.spool_quota(),
             false => self.usage.unread < buffer / 2 + self.spool_quota() / 2,
         };
@@ -129,7 +129,8 @@ impl Streams {
 
     /// Whether a stream that runs ahead only by choice can't go on until its readers move.
     pub fn is_out_of_room(&self, id: StreamId) -> bool {
-        self.usage.unread >= self.limits.buffer_bytes / 2 + self.spool_quota() / 2 || self.is_spool_full(id)
+        let is_behind = self.usage.unread >= self.limits.buffer_bytes / 2 + self.spool_quota() / 2;
+        is_behind && !self.excerpts.contains(&id) || self.is_spool_full(id)
     }
 
     pub fn cannot_take_in(&self, id: StreamId) -> bool {

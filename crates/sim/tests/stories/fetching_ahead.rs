@@ -142,13 +142,35 @@ fn files_that_are_too_large_to_wait_get_a_slot_that_nobody_wants() {
     });
 }
 
+/// The builds' files come to more than half of the root's buffer and spool, though it holds only references to them.
+#[test]
+fn packs_that_were_begun_ahead_do_not_wait_for_room_that_their_references_never_take() {
+    let job = Job { builds: 48, packs: 24, bytes: "20000 + n", ..EVEN };
+    let story = story(&job.program()).with(|it| {
+        let limits = &mut it.settings.limits;
+        (limits.buffer_bytes, limits.copy_bytes_a_worked_second, limits.lend_bytes_min) = (600_000, 1, 16);
+        (limits.chunk_bytes_max, limits.window_bytes_max, limits.page_bytes) = (2000, 8000, 4000);
+        limits.spool_bytes = 1_000_000;
+    });
+    story.tell_once(|run| {
+        run.until(|run| run.successes("build-47") == 1);
+        let barrier = run.now();
+        run.until(|run| !run.outcomes().is_empty());
+        assert!((run.now() - barrier).as_secs() < 6, "{:?}", run.now() - barrier);
+    });
+}
+
 #[test]
 fn packs_run_elsewhere_when_their_berth_is_lost_or_frozen() {
     for is_killed in [false, true] {
         EVEN.story().tell(|run| {
             hold_up(run, 23);
             let idle = run.engines().into_iter().find(|&it| Some(it) != run.place_of("build-23")).unwrap();
-            if is_killed { run.kill(idle) } else { run.freeze(idle) }
+            if is_killed {
+                run.kill(idle)
+            } else {
+                run.freeze(idle)
+            }
             run.let_exit("build-23");
             run.until(|run| !run.outcomes().is_empty());
             assert_eq!(run.outcomes()[0].status, Status::Succeeded);
@@ -160,7 +182,8 @@ fn packs_run_elsewhere_when_their_berth_is_lost_or_frozen() {
 fn every_promise_holds_while_faults_hit() {
     let (build_ms, pack_ms, bytes) = ("(n + 1) % 3 * 400", "n % 4 * 300", "40 + n % 3 * 300");
     let pools = [("size: 2", 2), ("size: 3", 4), ("size: 2, slots: 2", 4), ("size: 1", 2)];
-    for ((pool, width), learning) in pools.into_iter().zip([Learning::Nothing, Learning::Nonsense].into_iter().cycle()) {
+    for ((pool, width), learning) in pools.into_iter().zip([Learning::Nothing, Learning::Nonsense].into_iter().cycle())
+    {
         let job = Job { pool, width, builds: 9, packs: 7, build_ms, pack_ms, bytes, ..EVEN };
         let story = story(&job.program()).learning(learning);
         let story = story.with(|it| it.settings.limits.buffer_bytes = it.settings.limits.buffer_bytes.max(20_000));
