@@ -111,9 +111,9 @@ impl World<'_> {
 
     /// The pair's last segment, if it had one, has crossed.
     pub(super) fn send_segment(&mut self, pair @ (from, to): (EngineId, EngineId)) {
+        self.progress();
         let queue = self.hosts.queues.get_mut(&pair).expect("it has letters");
         if let Some((letter, _, delay)) = queue.pop_front_if(|(_, left, _)| *left == 0) {
-            self.progress();
             self.at(self.now + delay, Due::Deliver(letter));
         }
         let Some((_, left, _)) = self.hosts.queues.get_mut(&pair).and_then(VecDeque::front_mut) else { return };
