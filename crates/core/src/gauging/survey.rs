@@ -33,7 +33,7 @@ const RESCREENING_CHUNKS: u64 = 64;
 const RESCREENING_TIME: Time = Time::from_secs(4);
 /// Padding is at most this share of what the run lends and sends, beyond an allowance.
 const PADDING_SHARE: u64 = 16;
-const ALLOWANCE_CHUNKS: u64 = 32;
+const ALLOWANCE_CHUNKS: u64 = 64;
 /// Before a link is examined again. It doubles each time.
 const PAUSE: Time = Time::from_millis(500);
 const SOUND_DOUBLINGS_MAX: u32 = 3;
@@ -57,8 +57,16 @@ struct Link {
     /// In bytes a second, if it is slow.
     verdict: Option<u64>,
     convicted_at: Time,
+    /// Whether the other direction has been found slow, and no exam has settled this one since.
+    is_suspect: bool,
     rests_until: Time,
     doublings: u32,
+}
+
+impl Link {
+    fn needs_exams(&self) -> bool {
+        self.verdict.is_some() || self.is_suspect
+    }
 }
 
 #[derive(Debug, Default)]
@@ -94,7 +102,7 @@ impl Host {
 enum Doubt {
     Crawl,
     Stake,
-    /// It may have mended.
+    /// It may have mended, or be slow the other way too.
     Verdict,
 }
 
@@ -235,7 +243,7 @@ impl Survey {
         }
         let mut slow = Vec::new();
         for (&address, host) in &self.hosts {
-            let ways = [Way::Out, Way::In].into_iter().filter(|&way| host.links[way as usize].verdict.is_some());
+            let ways = [Way::Out, Way::In].into_iter().filter(|&way| host.links[way as usize].needs_exams());
             slow.extend(ways.map(|way| (address, way, host.links[way as usize].rests_until)));
         }
         for (host, way, due) in slow.into_iter().filter(|(host, ..)| fleet.contains_key(host)) {
@@ -366,6 +374,7 @@ impl Survey {
     fn acquit(&mut self, now: Time, exam: &Exam) {
         let host = self.hosts.entry(exam.suspect.address.ip()).or_default();
         let link = &mut host.links[exam.way as usize];
+        link.is_suspect = false;
         if link.verdict.take().is_some() {
             link.doublings = 0;
         }
@@ -381,12 +390,8 @@ impl Survey {
         (host.links[exam.way as usize].convicted_at, host.convictions) = (now, host.convictions + u32::from(is_news));
         if is_news {
             self.outbox.act(Action::Order(Order::Shun { engine: exam.suspect.id }));
-            self.doubt(
-                now,
-                exam.suspect.address.ip(),
-                if exam.way == Way::Out { Way::In } else { Way::Out },
-                Doubt::Crawl,
-            );
+            let other = self.link(exam.suspect.address.ip(), if exam.way == Way::Out { Way::In } else { Way::Out });
+            (other.is_suspect, other.rests_until) = (true, now);
         }
     }
 
@@ -394,6 +399,7 @@ impl Survey {
         let link = self.link(exam.suspect.address.ip(), exam.way);
         let doublings = match link.verdict {
             Some(_) => link.doublings.clamp(*SLOW_DOUBLINGS.start(), *SLOW_DOUBLINGS.end()),
+            None if link.is_suspect => link.doublings.min(*SLOW_DOUBLINGS.end()),
             None if link.rests_until + PAUSE * (1 << SOUND_DOUBLINGS_MAX) < now => 0,
             None => link.doublings.min(SOUND_DOUBLINGS_MAX),
         };
