@@ -31,25 +31,29 @@ Lost chunks that no item has asked for are joined again as *holes*. Since the bu
 
 ## Figures
 
-**The simulator** ran the main job at full size in virtual time: 400 builds and 160 packs of 9.3 s on 80 slots, with known lengths, second copies, and four engines vanishing every 25 s. "Before" has a
-`skip(0)` behind the builds, which rules editions out. Twelve seeds each:
+**The simulator** ran the main job at full size in virtual time: 400 builds and 160 packs of 9.3 s on 80 slots, with known lengths, second copies, and four engines vanishing every 25 s. In "before" the
+filter waits for a value, which rules editions out. Each has 24 seeds. With no fault, nested pools take 1.28 to 1.47 times the limit.
 
-| Shape | Time ÷ limit, median / worst, before | After | Packs run again, median / worst, before | After |
-|---|---|---|---|---|
-| One pool | 4.80 / 11.13 | 1.35 / 2.00 | 861 / 1,536 | 4 / 6 |
-| Four nested pools | 1.72 / 4.64 | 1.61 / 2.68 | 95 / 296 | 4 / 43 |
+| Shape | Time ÷ limit, median / worst, before | After | Packs run again in all runs, before | After |
+|---|---|---|---:|---:|
+| One pool | 2.00 / 3.48 | 1.71 / 2.89 | 1,363 | 68 |
+| Four nested pools | 1.88 / 3.17 | 1.73 / 3.09 | 374 | 215 |
+
+Four nested runs have 156 of those 215.
 
 **Real processes,** on debug builds and one busy machine, with commands that sleep. 100 builds and 60 packs run on 10 hosts, and one is silenced as the packs begin:
 
 | | Time ÷ the calm run's | Packs run again | Of those, needlessly |
 |---|---|---|---|
 | Before | 1.49, 1.93 | 47, 56 | 42, 49 |
-| After | 1.33, 1.36, 1.33, 1.21 | 6, 9, 4, 6 | 0 |
+| After | 1.17, 1.21, 1.33, 1.33, 1.35, 1.36, 1.40 | 4 to 9 | 0 |
 
 What is left there is one chain: the lease of 3 s, the longest lost build, and its pack. The calm run takes 14 s.
 
 With 200 builds and 80 packs of 4 s in four nested pools on 22 hosts, and a host paused, cut off or lost every 10 s, 13 runs each gave a median of 1.77 before and 1.75 after, and 3.81 and 2.94 at worst.
 **That is no measurable gain.** A product there has only two rounds of packs, so most of them run side by side anyway, and the runs differ by which host is hit.
+
+The rows `one-loss-own-files` and `churn-own-files` of the benchmark have this shape, and meet their targets. They don't tell the two builds apart: on 8 engines, the old one redid under 1.5 s too.
 
 The three faults weren't mended one by one, so they have no figures of their own. Each has a story that fails without editions.
 
@@ -57,6 +61,8 @@ The three faults weren't mended one by one, so they have no figures of their own
 
 - **A wrong answer, in 1 of some 3,000 random packings.** A stale item was sent back by an event, and its `each` finished in the same turn, before the item had heard. The node now yields first.
 - **Packs were stranded at a file that they didn't take.** An attempt's data begins after the file's header, and a filter never passed over that point. It now passes a dropped file whole, and ends each batch with a file.
+- **A build that was lost with its pack started 1.3 s late,** when the pack had a slot again. Its loss is known only after its reader's, so the item is now looked at until its new reader has begun.
+- **The first table from the simulator was far too good,** at 4.80 against 1.35. Its program had the `on` around only the last step of a build, so no build ran in the pool. Its "before" also added a step that cost builds of its own.
 - The simulator's usual weather never made an edition in 60 runs, since few of its faults fall between the last build and the last pack. The packings aim theirs there, and a third of them make one.
   They find both of the faults that were planted: a comparison that finds nothing, and one that leaves out the new headers.
 

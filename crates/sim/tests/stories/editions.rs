@@ -204,6 +204,24 @@ fn a_pack_that_has_ended_goes_back_before_its_each_can_finish() {
 }
 
 #[test]
+fn a_build_that_is_lost_with_its_pack_starts_before_that_has_a_slot() {
+    let program = r#"
+        let workers = pool(size: 1)
+        let built = range(1) | each(n => { exec(["build{n}", "prelude=100", "differs_from=0"]) | file("{n}/own") } on workers)
+        range(1) | each(n => exec(["pack{n}"], files: built | filter(f => parent(f.path) == "{n}")) on workers) | write("packs")
+    "#;
+    story(program).with(|mut it| lend(&mut it)).tell(|run| {
+        run.keep_running("pack0");
+        let host = host_of(run, "pack0");
+        run.wait_ms(100);
+        run.kill(host);
+        run.until(|run| run.starts("build0") == 2);
+
+        assert_eq!(run.starts("pack0"), 1);
+    });
+}
+
+#[test]
 fn the_job_ends_under_steady_losses() {
     main_job(4, BY_KEY).tell(|run| {
         run.until(|run| run.successes("pack0") > 0);

@@ -41,6 +41,13 @@ struct Edition {
     changes: Option<Changes>,
 }
 
+/// An item whose filter will have to give its files again. Their loss may be known only after that of their reader.
+struct Doubt {
+    number: u64,
+    frame: FrameId,
+    origins: Vec<Origin>,
+}
+
 /// What a joined item has read.
 struct Joined {
     generation: u32,
@@ -64,6 +71,8 @@ struct Outer {
     stale: BTreeSet<u64>,
     /// Whether some have been sent back since the node last ran. They count as done until their steps have heard.
     has_sent_back: bool,
+    /// By the filter, until its new reader has begun.
+    doubts: BTreeMap<NodeId, Doubt>,
     charge: Charge,
 }
 
@@ -122,9 +131,9 @@ impl Editions {
                 && is_only_sifted(&execution.plans, plan, plan.inputs - (inputs.len() - input) as u32)
         };
         let outer = |input| {
-            let (generation, editions, scout, joined, has_forgotten, stale, has_sent_back) = Default::default();
+            let (generation, editions, scout, joined, has_forgotten, stale, has_sent_back, doubts) = Default::default();
             let charge = execution.budget.lineage.charge(0);
-            Outer { input, generation, editions, scout, joined, has_forgotten, stale, has_sent_back, charge }
+            Outer { input, generation, editions, scout, joined, has_forgotten, stale, has_sent_back, doubts, charge }
         };
         Self((1..inputs.len()).filter(|_| is_plain).filter(may_have_editions).map(outer).collect())
     }
@@ -185,6 +194,7 @@ impl<'a> Editor<'a> {
     /// Takes back what has turned out to be stale. Says whether the node may go on.
     pub(super) fn review_all(execution: &mut Execution, id: NodeId) -> bool {
         execution.each(id).editions.0.iter_mut().for_each(|outer| outer.has_sent_back = false);
+        (0..execution.each(id).editions.0.len()).for_each(|at| Editor { execution, id, at }.review_doubts());
         (0..execution.each(id).editions.0.len()).all(|at| Editor { execution, id, at }.review())
             && !execution.each(id).editions.0.iter().any(|outer| outer.has_sent_back)
     }
@@ -215,10 +225,15 @@ impl<'a> Editor<'a> {
         readers.into_iter().all(|reader| execution.streams.is_idle(reader))
     }
 
-    /// If the node is a filter in an item that may read editions, it lacks some of its input.
+    /// The node lacks some of its input or output. That matters if it is a filter in an item that may read editions.
     pub fn strand(execution: &mut Execution, filter: NodeId, lack: Lack) {
         let Some(inputs) = execution.nodes.get(filter).map(|node| node.inputs()) else { return };
         let streams = Vec::from_iter(inputs.iter().map(|&it| execution.streams.stream_of(it)));
+        // If it makes the stream, the nodes that filter that may have doubts.
+        let readers = execution.nodes[filter].outs.iter().flat_map(|&out| execution.streams.first_readers(out));
+        Vec::from_iter(readers.filter_map(|it| Self::witnessed_by(execution, it)))
+            .into_iter()
+            .for_each(|it| execution.wake(it.0));
         let item = execution.ancestry(execution.nodes[filter].frame).find_map(|it| match execution.frames[it].parent {
             Parent::Item { node, number, .. } => Some((node, number, it)),
             _ => None,
@@ -227,7 +242,7 @@ impl<'a> Editor<'a> {
         for at in 0..each_of(execution, id).map_or(0, |each| each.editions.0.len()) {
             let mut editor = Editor { execution, id, at };
             if streams.contains(&editor.stream_of(frame)) {
-                return editor.strand_item(number, frame, lack);
+                return editor.strand_item(filter, number, frame, lack);
             }
         }
     }
@@ -427,20 +442,36 @@ impl<'a> Editor<'a> {
     }
 
     /// All of its makers start now. The item would otherwise come to them one by one.
-    fn strand_item(&mut self, number: u64, frame: FrameId, lack: Lack) {
-        let (own, stream, value_bytes_max) = (self.stream_of(frame), self.stream(), self.value_bytes_max());
+    fn strand_item(&mut self, filter: NodeId, number: u64, frame: FrameId, lack: Lack) {
+        let (own, value_bytes_max) = (self.stream_of(frame), self.value_bytes_max());
         let sifts = Reach::of(self.execution, frame, own).sifts(self.execution, own).unwrap_or_default();
         let streams = &mut self.execution.streams;
         let origins = sifts.iter().flat_map(|sift| streams.origins_taken(own, &mut sift.sieve(value_bytes_max)));
-        let origins = Vec::from_iter(origins);
-        let is_any_lost = match self.execution.producers[stream] {
-            Producer::Node(maker) if !origins.is_empty() => {
-                Keeper::of(self.execution, maker).remake_wanted(stream, &origins)
+        let doubt = Doubt { number, frame, origins: origins.collect() };
+        match lack {
+            _ if self.strand_if_lost(&doubt) => {}
+            Lack::Sure => self.start_on_stream(number, frame),
+            Lack::Likely => _ = self.outer_mut().doubts.insert(filter, doubt),
+        }
+    }
+
+    /// Says whether any of its files is.
+    fn strand_if_lost(&mut self, Doubt { number, frame, origins }: &Doubt) -> bool {
+        let stream = self.stream();
+        let Producer::Node(maker) = self.execution.producers[stream] else { return false };
+        let is_any_lost = !origins.is_empty() && Keeper::of(self.execution, maker).remake_wanted(stream, origins);
+        if is_any_lost && self.execution.frames.contains_key(*frame) {
+            self.start_on_stream(*number, *frame);
+        }
+        is_any_lost
+    }
+
+    fn review_doubts(&mut self) {
+        for (filter, doubt) in std::mem::take(&mut self.outer_mut().doubts) {
+            let mut outs = self.execution.nodes.get(filter).into_iter().flat_map(|node| &node.outs);
+            if outs.any(|&out| self.execution.streams.has_unsought(out)) && !self.strand_if_lost(&doubt) {
+                self.outer_mut().doubts.insert(filter, doubt);
             }
-            _ => false,
-        };
-        if (is_any_lost || lack == Lack::Sure) && self.execution.frames.contains_key(frame) {
-            self.start_on_stream(number, frame);
         }
     }
 }
