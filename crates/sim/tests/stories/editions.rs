@@ -272,7 +272,10 @@ fn attempts_never_mix_in_random_packings_with_faults_among_the_packs() {
                 let hazard = dice.choice([Kill, Kill, Kill, Kill, Kill, Vanish, Freeze, Partition, Leave, HandOff]);
                 match dice.choice(run.engines()).zip(hazard) {
                     _ if !run.outcomes().is_empty() => return,
-                    _ if dice.u8(..3) == 0 && std::mem::take(&mut may_crash) => run.kill(run.root()),
+                    // A root that has just finished has no outcome yet.
+                    _ if dice.u8(..3) == 0 && !run.processes().is_empty() && std::mem::take(&mut may_crash) => {
+                        run.kill(run.root())
+                    }
                     Some((engine, hazard)) => run.strike(hazard, engine),
                     None => {}
                 }
