@@ -1,0 +1,98 @@
+# Slow hosts
+
+## The problem
+
+A host whose link drops to a tenth stays alive and keeps its lease. Its builds end on time, since only references leave it, so it takes its
+full share. Then everyone waits for its files: 4.06 times the limit at full size, against 1.62 with six hosts lost. On one machine, with one
+of ten hosts at a fortieth, a run took 4.3 times as long as a calm one.
+
+The simulator had no links, so it couldn't show this. It now has hosts (`--slow-links`, `Story::on_hosts`), with a rate each way that pairs
+of engines share evenly, and a speed for commands. While no verdict was reached, it gave 50 to 64 s for a calm 14.
+
+## Finding them
+
+| Option | Verdict |
+|---|---|
+| Time what readers fetch, and blame the holder | Not built. A slow reader, or one that draws on twenty holders, looks the same. And nothing is fetched until the last build has ended |
+| Sum what each host sends and receives, and blame the end that was fast less lately | Not built. When a link drops, both ends were fast a moment ago |
+| Have the parent fetch a real chunk from each holder | Not built. It can't test a host's way in, and the root's link may be the slow one |
+| **The sums only raise doubts. Padding to a witness, a control, and padding again decide** | Chosen. It touches no loan, and takes about 0.7 s on an idle link and 1 to 2 s on a crowded one |
+
+A host is screened with two chunks once it holds four. Padding is at most a sixteenth of the run's data, beyond 64 chunks, apart from
+that which sees whether a slow link has mended. Engines on loopback, and runs with `--relay`, measure nothing. A link of over 80 chunks a second is
+never slow, since a probe can't tell. So a 1 Gbit/s host among faster ones is left alone.
+
+## What is done, and what each part gains
+
+Simulated seconds for 100 builds and 60 packs on 10 hosts, whose calm runs take 13 to 15. Each row adds to those above. *Late* is a link that drops as the last build starts.
+
+| Change | Slow both ways | Slow only inward | Late |
+|---|---|---|---|
+| No verdict | 53 to 57 | 26 to 30 | 54 to 64 |
+| No items that the link can't keep up with, and unread outputs are made again | 14 to 15 | 23 to 31 | 20 to 35 |
+| Running readers move | The same | 15 to 30 | 24 to 46 |
+| A slow host is in no line and holds up no other customer, and a crowded link's probe may come to nothing | The same | 14 to 16 | 17 to 21 |
+| With a full fleet, so that no engine can be replaced | 14 to 17 | 12 to 15 | 17 to 26 |
+| With editions and berths, which came meanwhile, and the host's backlog counted | 13 to 15 | 12 to 15 | 14 to 22 |
+| The rate follows the load down, and the holder drops what is abandoned | 13 to 16 | | 14 to 20 |
+
+Real processes with capped links, one run each, on a debug build and a machine with a load of 100 to 200:
+
+| Time ÷ a calm run | Before | Runs now |
+|---|---|---|
+| 100 builds of 5 MB on 10 hosts, one at a fortieth | 4.3 | 1.10, 1.30, 1.42, and 1.05 against another trial's calm run |
+| The same, late | | 1.19, 1.26. Before editions, 2.29 |
+| 96 builds of 16 MB on 6 hosts of 4 engines, one at a tenth | | 1.02, 1.11 |
+| The same, late | | 1.44. Before editions, 1.64 |
+
+Engine-seconds go with the time, since the pool stays full. In the one run of the first row whose events were read, two packs went to the slow host. Its
+way in had not been found slow with its way out, most likely for want of credit. That exam is now free and is repeated. The table is from before that change.
+
+**It always ends.** Work is undone only within 60 s of a verdict, for a host's first four verdicts, and an item moves only if it began before the verdict.
+A move is no loss, and an abandoned chunk loses no engine, so neither spends `--attempts`.
+
+## Wrong guesses
+
+- **A probe can ignore the last one's padding.** What was left of it filled the connection, so each confirmation gave nothing.
+- **A reader that has released a chunk has read it.** One that is moved releases it too.
+- **A slow reader slows only itself.** It kept its holders' windows full, and packs on sound hosts took 13 s.
+- **The parent should fetch what is worth waiting for,** so that the link isn't idle. That gave 3 s in one of four seeds, and nothing in 24
+  once berths fetched ahead. It was a call of `bring_home` for each such chunk that had no borrower.
+
+## Slow processors
+
+The longest chain went first, but a slow slot took the only ready item however critical, and "late" was judged without the running items. A model, as the mean of 40 draws of time ÷ floor in a
+second run, and in brackets with true speeds:
+
+| Policy | Random graph | Layers | Few items |
+|---|---|---|---|
+| Before | 1.17 (1.18) | 1.23 (1.19) | 1.30 (1.25) |
+| The end is judged with the running items' chains | 1.15 (1.08) | 1.21 (1.09) | 1.27 (1.18) |
+| An item may wait for a faster slot | 1.17 (1.12) | 1.19 (1.13) | 1.19 (1.07) |
+| **Both, with each waiting item's slot booked** | 1.12 (1.05) | 1.17 (1.06) | 1.14 (1.05) |
+| And the slowest slot that will do | 1.17 (1.07) | 1.20 (1.06) | 1.17 (1.02) |
+| Or speeds and lengths fitted together, from each item's earlier host | 1.07 (1.06) | 1.13 (1.06) | 1.11 (1.05) |
+
+The last isn't built, since it needs more in the stored past. In the simulator, on 8 hosts that differ by up to 2.5 times, as the mean / third worst of 20 seeds:
+
+| Shape | Second run, before | After | Third run, before | After |
+|---|---|---|---|---|
+| Random graph | 1.31 / 1.74 | 1.15 / 1.26 | 1.25 / 1.45 | 1.14 / 1.27 |
+| Layers | 1.37 / 1.67 | 1.22 / 1.36 | 1.35 / 1.67 | 1.14 / 1.33 |
+| One giant item | 1.14 / 1.34 | 1.15 / 1.31 | 1.06 / 1.05 | 1.03 / 1.05 |
+| One long chain | 1.19 / 1.37 | 1.09 / 1.19 | 1.16 / 1.35 | 1.05 / 1.16 |
+| Few items | 1.30 / 1.56 | 1.15 / 1.22 | 1.25 / 1.43 | 1.03 / 1.07 |
+
+An item waits for a busy slot only once this run's items have borne the estimates out. A first draft queued a waiting item in a lane, asked it back for
+the free slot, and so on for ever.
+
+## What stands in the way
+
+- **A second run knows its hosts badly.** A first can't tell a slow host from long items, and the giant item starts before anything is learnt. Only a restart could mend that.
+- **A link that drops late** costs the 1 to 2 s of the verdict, and then the longest build that is made again.
+- **A program with `once` or `live` has nothing undone,** and neither have linked items or steps outside an `each`. They only have new work kept away.
+- **`on engine()`** gets no more than the orchestrator's dislike of that host.
+- **A host's trees and images, and commands' own traffic,** aren't metered. A link that they fill may be found slow, until it is examined again.
+- **`--slow-links` fails about 3 fresh seeds in 1,000,** such as 7200185, which pass their limit of steps. In the two that were traced, a sender's `Ask` and its `Credit` go to and fro
+  for as long as data is on a slow link, and no host had been found slow. So it isn't among the fresh seeds of `.ci/full`.
+- **Verdicts aren't remembered,** so each run gives a slow host its first round of builds.
