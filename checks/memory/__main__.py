@@ -7,6 +7,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import main_job
 import watch
 from programs import INPUT, LIBRARY, Program, generate, storm
 
@@ -27,6 +28,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--mib", type=int, default=300, help="how much data a program's items have between them")
     parser.add_argument("--storms", action="store_true", help="make storms of items that read a file, and wait")
+    parser.add_argument("--builds", type=int, help="run the main job's shape at this size, and at a tenth of it")
     parser.add_argument("--show", action="store_true", help="print the programs, and run nothing")
     return parser.parse_args()
 
@@ -63,6 +65,10 @@ def check(binary: Path, seed: int, program: Program) -> bool:
 
 def main() -> int:
     chosen = options()
+    if chosen.builds:
+        binary = chosen.binary.resolve()
+        kept = [main_job.check(binary, chosen.builds, memory_mib, PATIENCE_SECONDS) for memory_mib in (64, 256)]
+        return 0 if all(kept) else 1
     make = storm if chosen.storms else generate
     if chosen.show:
         for seed in chosen.seeds:

@@ -19,6 +19,8 @@ class Ending:
     seconds: float
     peak_mib: float
     """Of the largest engine, with its guard."""
+    root_seconds: float
+    """The root's own processor time."""
 
 
 def children(pid: int) -> list[int]:
@@ -59,13 +61,20 @@ class Peaks:
         return max(engines.values(), default=0) / 1024
 
 
+def processor_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def run(binary: Path, arguments: list[str], folder: Path, patience: float) -> Ending:
-    started, peaks = time.monotonic(), Peaks()
+    started, peaks, root_seconds = time.monotonic(), Peaks(), 0.0
     with (folder / "errors").open("w") as errors:
         root = subprocess.Popen([binary, "run", *arguments], cwd=folder, stderr=errors, start_new_session=True)
         while root.poll() is None:
             peaks.read(root.pid, root.pid)
+            root_seconds = processor_seconds(root.pid)
             if time.monotonic() > started + patience:
                 os.killpg(root.pid, signal.SIGKILL)
             time.sleep(POLL_SECONDS)
-    return Ending(root.returncode, (folder / "errors").read_text(), time.monotonic() - started, peaks.highest_mib())
+    seconds = time.monotonic() - started
+    return Ending(root.returncode, (folder / "errors").read_text(), seconds, peaks.highest_mib(), root_seconds)

@@ -1,13 +1,11 @@
 # checkpoint-index-limits-items
 
-Status: open
+Status: fixed
 Class: B
 Group: 9
-Summary: In a run with neither `stdin()` nor a `live` command, the index of checkpoints grows with the saved items.
 
-- **Found by:** a model, by reading. It is what [indexes-still-grow](indexes-still-grow.md) left.
-- **How it shows:** Each leaf of checkpoints on disk keeps about 450 bytes in memory. At 64 MiB, 5,244 `once` commands left 472
-  leaves, so the 28 MiB would be full after roughly half a million. Long before that, the run has less memory for other work.
-- **Cause:** The index of leaves has one level, and items are retired only behind `stdin()` or a `live` command.
-- **Tried:** Counting it, so that the run ends by name and doesn't pass `--memory`.
-- **Test:** `an_index_of_checkpoints_that_fills_the_memory_ends_the_run` shows the ending.
+- **Found by** a model, by reading. It is what [indexes-still-grow](indexes-still-grow.md) left.
+- **How it showed.** Each leaf of checkpoints on disk kept about 450 bytes in memory. At 64 MiB that ended a run as `over_limit` after roughly half a million `once` commands, and took memory from other work long before.
+- **Fix.** Once the index has an eighth of the memory for work, neighbouring leaves on disk are joined in bundles of up to a sixteenth of it, each of which takes the index of two leaves.
+- **Cost.** To need a bundled leaf writes its whole bundle out again. The index still grows, about 30 times as slowly at 64 MiB by arithmetic, and its end is still `over_limit`.
+- **Tests.** `with_room_for_its_bundles_that_run_ends_well`, which is the run that used to end that way, and `many_entries_need_little_index_and_are_all_found`.

@@ -10,3 +10,4 @@ Summary: With little memory, a very wide `each` costs the root several times the
 - **Cause.** It isn't the scheduler. The profile is flat, and led by `Streams::serve`, `retained_from`, `check_readers` and searches of a
   buffer. That suggests very small windows, and work for each piece that grows with a stream's readers.
 - **Test.** None yet.
+- **Tried.** With [the spool's streams indexed](../kept-for-each-item.md) it still shows: 9 s at width 30, and 37 and 50 s at 300. Its 600 streams get 7 KB each, so the cure is to give a few whole windows while the rest wait.

@@ -3,6 +3,8 @@
 //! They lie in *leaves*, each with the entries from its first path up to the next leaf's. A leaf that leaves memory
 //! becomes a record of the journal's kind, so the journal can be rewritten without bringing it back.
 
+mod bundles;
+
 use super::{Checkpoint, Path, Pos, Update};
 use crate::budget::Charge;
 use crate::wire::journal;
@@ -99,6 +101,8 @@ struct Leaf<E> {
     weight: u64,
     /// The same entries, if they haven't changed since it was made.
     record: Option<Record>,
+    /// If it stands for a [bundle](bundles), which is never in memory.
+    directory: Option<Record>,
     /// When it was last used, if it is in memory.
     used_at: Option<u64>,
 }
@@ -123,6 +127,7 @@ pub(super) struct Leaves<E = Entry> {
     leaves: BTreeMap<Arc<[u64]>, Leaf<E>>,
     /// Those in memory, by when they were last used.
     in_memory: BTreeMap<u64, Arc<[u64]>>,
+    bundles: bundles::Bundles,
     uses: u64,
     len: usize,
     charge: Charge,
@@ -135,7 +140,8 @@ pub(super) struct Leaves<E = Entry> {
 impl<E: Stored> Leaves<E> {
     pub fn new(charge: Charge, index_charge: Charge, bytes_max: u64, archive: Archive) -> Self {
         let leaves = BTreeMap::from([(Arc::default(), Leaf::default())]);
-        Self { leaves, in_memory: BTreeMap::new(), uses: 0, len: 0, charge, index_charge, bytes_max, archive }
+        let (in_memory, bundles) = Default::default();
+        Self { leaves, in_memory, bundles, uses: 0, len: 0, charge, index_charge, bytes_max, archive }
     }
 
     pub fn len(&self) -> usize {
@@ -191,6 +197,7 @@ impl<E: Stored> Leaves<E> {
     fn each_leaf(&mut self, range: &Range<Path>, mut visit: impl FnMut(&mut Leaf<E>) -> ControlFlow<()>) -> bool {
         let mut from = Some(Arc::from(&range.start[..])).filter(|_| self.len > 0);
         while let Some(path) = from.filter(|path: &Arc<[u64]>| path[..] < range.end[..]) {
+            self.unbundle(&path);
             let later = (Bound::Excluded(&path[..]), Bound::Unbounded);
             from = self.leaves.range::<[u64], _>(later).next().map(|(first, _)| first.clone());
             if self.with_leaf(&path, &mut visit).is_break() {
@@ -202,6 +209,7 @@ impl<E: Stored> Leaves<E> {
 
     /// Brings the leaf of a path into memory for `work`, and then keeps to the limits.
     fn with_leaf<T>(&mut self, path: &[u64], work: impl FnOnce(&mut Leaf<E>) -> T) -> T {
+        self.unbundle(path);
         let earlier = (Bound::Unbounded, Bound::Included(path));
         let (first, leaf) = self.leaves.range_mut::<[u64], _>(earlier).next_back().expect("the first leaf stays");
         let (first, others) = (first.clone(), self.charge.bytes() - leaf.weight);
@@ -224,10 +232,14 @@ impl<E: Stored> Leaves<E> {
             self.split(&first);
         }
         self.keep_to_limit();
-        // In proportion where the limits are tiny.
-        let bytes_a_leaf = INDEX_BYTES_A_LEAF.min(self.bytes_max / 1024);
-        self.index_charge.set((self.leaves.len() - self.in_memory.len()) as u64 * bytes_a_leaf);
+        let on_disk = self.leaves.len() - self.in_memory.len() + self.bundles.count;
+        self.index_charge.set(on_disk as u64 * self.index_bytes_a_leaf());
         result
+    }
+
+    /// In proportion where the limits are tiny.
+    fn index_bytes_a_leaf(&self) -> u64 {
+        INDEX_BYTES_A_LEAF.min(self.bytes_max / 1024)
     }
 
     fn split(&mut self, first: &[u64]) {
@@ -238,7 +250,7 @@ impl<E: Stored> Leaves<E> {
         (leaf.weight, leaf.record) = (leaf.weight - weight, None);
         self.uses += 1;
         self.in_memory.insert(self.uses, middle.clone());
-        self.leaves.insert(middle, Leaf { entries, weight, record: None, used_at: Some(self.uses) });
+        self.leaves.insert(middle, Leaf { entries, weight, used_at: Some(self.uses), ..Leaf::default() });
     }
 
     /// Puts the oldest leaves away, but never the last two.
@@ -261,6 +273,7 @@ impl<E: Stored> Leaves<E> {
         let record = leaf.record.take().unwrap_or_else(|| (self.archive)(leaf.encode()));
         self.charge.set(self.charge.bytes() - leaf.weight);
         *leaf = Leaf { record: Some(record), ..Leaf::default() };
+        self.bundle_if_due();
     }
 }
 

@@ -646,9 +646,11 @@ impl Execution {
 
     fn peek_input(&mut self, id: NodeId, reader: ReaderId, room: u64) -> Next {
         let bytes_max = self.batch_bytes(id, room);
+        // One of many filters would fetch the files of the others.
+        let reads_ahead = self.builtin(id).sifter.is_none() && self.streams.is_opened(self.streams.stream_of(reader));
         if let Some(wanted) = self.builtin(id).treatment.as_ref().and_then(|it| it.input_bytes_wanted()) {
             self.streams.peek_little(reader, bytes_max.min(wanted as u64))
-        } else if self.builtin(id).reads.needs_bytes() || self.streams.is_opened(self.streams.stream_of(reader)) {
+        } else if self.builtin(id).reads.needs_bytes() || reads_ahead {
             self.streams.peek(reader, bytes_max)
         } else {
             self.streams.peek_headers(reader, bytes_max)

@@ -14,10 +14,6 @@ impl PagePart {
         Self(ranges.into_iter().collect())
     }
 
-    pub fn whole() -> Self {
-        Self::new(std::iter::once(0..u64::MAX))
-    }
-
     pub fn extent_of(piece: &Piece) -> u64 {
         Pos::length_of(piece)
     }

@@ -93,8 +93,8 @@ impl Limits {
         let buffer_bytes = memory.saturating_sub(48 * MIB) / 2;
         let held_bytes_max = (memory / 8 * 5).saturating_sub(12 * MIB);
         Self {
-            // The rest is for the guard, and for what is taken between two readings.
-            resident_bytes: (memory / 8 * 7).saturating_sub(11 * MIB),
+            // The rest is for the guard, and for what is taken between two readings, such as the chunks of fast outputs.
+            resident_bytes: (memory / 8 * 7).saturating_sub(12 * MIB),
             buffer_bytes,
             work_bytes: held_bytes_max / 2,
             held_bytes_max,

@@ -301,11 +301,17 @@ impl Buffer {
 
     /// Those that end after `offset`, each with its start.
     pub fn references_from(&self, offset: u64) -> impl Iterator<Item = (u64, &Reference)> {
-        let offset = if self.has_references { offset } else { u64::MAX };
+        self.references_within(offset..u64::MAX)
+    }
+
+    /// Those that reach into the range, each with its start.
+    pub fn references_within(&self, Range { start, end }: Range<u64>) -> impl Iterator<Item = (u64, &Reference)> {
+        let offset = if self.has_references { start } else { u64::MAX };
         let pages = self.pages.range(self.pages.partition_point(|page| page.end.offset <= offset)..);
+        let pages = pages.take_while(move |page| page.start.offset < end);
         let paged = pages.flat_map(|page| &page.far).filter(move |cell| cell.end.offset > offset);
         let loose = self.cells.range(self.cells.partition_point(|cell| cell.end.offset <= offset)..);
-        paged.chain(loose).filter_map(Cell::reference)
+        paged.chain(loose).take_while(move |cell| cell.start.offset < end).filter_map(Cell::reference)
     }
 
     /// Says that every reader has passed `offset`.
@@ -504,7 +510,8 @@ impl Buffer {
         let pieces = Vec::from_iter(cells.iter().filter_map(Cell::piece).cloned());
         let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
         self.written_bytes += bytes;
-        let far = cells.iter().filter(|cell| cell.piece().is_none()).cloned().collect();
+        let mut far = VecDeque::from_iter(cells.iter().filter(|cell| cell.piece().is_none()).cloned());
+        far.shrink_to_fit();
         cells.iter_mut().for_each(Cell::pass);
         let (start, end, weight) = (cells[0].start, cells[cells.len() - 1].end, weigh(&cells));
         self.loose_bytes -= weight;

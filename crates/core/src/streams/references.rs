@@ -125,19 +125,20 @@ impl Streams {
     pub(super) fn fetch_ahead(&mut self, id: ReaderId) {
         let Reader { stream, pos: Pos { offset: at, .. }, fetched_to, read_back_to, .. } = self.readers[id];
         let (buffer, reach) = (&self.streams[stream].buffer, self.reach());
-        let near = buffer.references_from(at.max(read_back_to));
-        for (start, reference) in near.take_while(|(start, _)| *start < at + reach) {
+        for (start, reference) in buffer.references_within(at.max(read_back_to)..at + reach) {
             self.shelf.read_back(reference.name, stream);
             self.readers[id].read_back_to = start + reference.span.length;
         }
         let to = at + self.shared_window(stream);
+        let mut searched_to = self.streams[stream].head.offset;
         for (start, reference) in buffer.references_from(at.max(fetched_to)) {
             if start >= to && !reference.shared && !self.streams[stream].hoarded {
+                searched_to = start;
                 break;
             }
             self.shelf.fetch_ahead(reference.name);
-            self.readers[id].fetched_to = start + reference.span.length;
         }
+        self.readers[id].fetched_to = searched_to;
     }
 
     /// For a check inside a chunk: whether its bytes are at hand. If not, the stream is served again when they are.

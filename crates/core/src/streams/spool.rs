@@ -319,9 +319,9 @@ impl Streams {
         true
     }
 
-    /// Of pages and of catalogues.
+    /// Of pages, catalogues and barriers.
     pub fn index_bytes(&self) -> u64 {
-        self.page_index_bytes() + self.usage.indexes
+        self.page_index_bytes() + self.usage.indexes + self.usage.barriers
     }
 
     /// What the index takes for the pages beyond those that any engine's memory allows for.

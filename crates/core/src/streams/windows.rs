@@ -32,6 +32,8 @@ pub(super) struct Usage {
     pub catalogued: u64,
     /// What catalogues take outside the buffer.
     pub indexes: u64,
+    /// And what barriers do, beyond those that any stream may have.
+    pub barriers: u64,
     /// Bytes that a reader has yet to take, wherever they are.
     pub unread: u64,
     /// The most of those that can be in memory or in the spool, and not only references.
@@ -50,6 +52,7 @@ impl Usage {
         self.paged = self.paged - old.paged + new.paged;
         self.catalogued = self.catalogued - old.catalogued + new.catalogued;
         self.indexes = self.indexes - old.indexes + new.indexes;
+        self.barriers = self.barriers - old.barriers + new.barriers;
         self.unread = self.unread - old.unread + new.unread;
         self.unread_here = self.unread_here - old.unread_here + new.unread_here;
         self.flowing = self.flowing - old.flowing + new.flowing;
@@ -60,7 +63,7 @@ impl Usage {
 impl Streams {
     /// The buffer shrinks while the rest of the engine needs its memory.
     pub fn set_buffer_bytes(&mut self, bytes: u64) {
-        self.limits.buffer_bytes = bytes;
+        self.limits.buffer_bytes = self.shelf.shrink_buffer(bytes);
     }
 
     /// Brings the engine's totals up to date with one stream.
@@ -77,11 +80,13 @@ impl Streams {
         let flowing = u64::from((started && !stream.head.ended()) || (unread > 0 && serving()));
         let producing = if stream.inbound.is_none() { flowing } else { 0 };
         let (catalogued, indexes) = stream.catalogue.as_ref().map_or((0, 0), |it| (it.memory(), it.index_bytes()));
+        let barriers = stream.barrier_bytes();
         let spillable = stream.spillable_bytes(&self.limits);
         let (memory, paged) = (stream.buffer.memory() + catalogued, stream.buffer.paged_bytes);
         let unread = if self.excerpts.contains(&id) { unread.min(memory + paged) } else { unread };
         let unread_here = if stream.buffer.has_references() { unread.min(stream.buffer.own_bytes()) } else { unread };
-        let usage = Usage { memory, paged, catalogued, indexes, unread, unread_here, spillable, flowing, producing };
+        let usage =
+            Usage { memory, paged, catalogued, indexes, barriers, unread, unread_here, spillable, flowing, producing };
         self.set_usage(id, usage);
         self.account_shelf();
     }

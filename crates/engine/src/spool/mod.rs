@@ -184,6 +184,10 @@ mod tests {
     use offshoot_commands::Original;
     use std::sync::Arc;
 
+    pub fn whole() -> PagePart {
+        PagePart::new(std::iter::once(0..u64::MAX))
+    }
+
     fn random_page(random: &mut fastrand::Rng) -> Vec<Piece> {
         let piece = |random: &mut fastrand::Rng| match random.u8(..6) {
             0 => Piece::FileEnd,
@@ -205,13 +209,13 @@ mod tests {
             assert!(spool.write(page, &model.last().unwrap().1));
             if random.bool() {
                 let (page, pieces) = model.swap_remove(random.usize(..model.len()));
-                assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), Some(pieces));
+                assert_eq!(spool.read(page, &whole(), &mut Digests::default()), Some(pieces));
                 drop_page(page);
-                assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), None);
+                assert_eq!(spool.read(page, &whole(), &mut Digests::default()), None);
             }
         }
         for (page, pieces) in model {
-            assert_eq!(spool.read(page, &PagePart::whole(), &mut Digests::default()), Some(pieces));
+            assert_eq!(spool.read(page, &whole(), &mut Digests::default()), Some(pieces));
             drop_page(page);
         }
         let sizes = fs::read_dir(&spool.folder).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
@@ -234,7 +238,7 @@ mod tests {
         let original = open(8 * LENGTH, 8 * LENGTH).unwrap();
         let around = |middle| [Piece::Data("a".into()), Piece::Data(middle), Piece::FileEnd, Piece::Data("z".into())];
         assert!(spool.write(1, &around(original.excerpt(1000, body[1000..].into()).slice(7..200_007))));
-        let read = || spool.read(1, &PagePart::whole(), &mut Digests::default());
+        let read = || spool.read(1, &whole(), &mut Digests::default());
         assert_eq!(read().unwrap(), around(body[1007..201_007].to_vec().into()));
         assert!(spool.state.lock().page_bytes < 1000);
 
@@ -270,6 +274,6 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let spool = Spool::new(file.path().join("spool"));
         assert!(!spool.write(1, &[Piece::FileEnd]));
-        assert_eq!(spool.read(1, &PagePart::whole(), &mut Digests::default()), None);
+        assert_eq!(spool.read(1, &whole(), &mut Digests::default()), None);
     }
 }

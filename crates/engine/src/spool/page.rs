@@ -111,7 +111,7 @@ mod tests {
     }
 
     fn read(file: &[u8], seal: &Seal) -> Option<Vec<Piece>> {
-        read_part(file, seal, &PagePart::whole())
+        read_part(file, seal, &crate::spool::tests::whole())
     }
 
     #[test]

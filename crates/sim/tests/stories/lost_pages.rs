@@ -59,9 +59,17 @@ fn a_full_index_is_a_full_spool_to_a_reader_that_is_left_behind() {
         .tell_once(|run| assert!(run.await_ending(Status::OverLimit).message.contains("more than the spool holds")));
 }
 
+fn saved_items(held_bytes_max: u64) -> offshoot_sim::Story {
+    story(r#"range(5000) | each(n => exec(["make{n}"], once: true) | write("out/{n}"), width: 1)"#)
+        .with(move |it| (it.settings.limits.work_bytes, it.settings.limits.held_bytes_max) = (64 << 10, held_bytes_max))
+}
+
 #[test]
 fn an_index_of_checkpoints_that_fills_the_memory_ends_the_run() {
-    story(r#"range(5000) | each(n => exec(["make{n}"], once: true) | write("out/{n}"), width: 1)"#)
-        .with(|it| (it.settings.limits.work_bytes, it.settings.limits.held_bytes_max) = (64 << 10, 16 << 10))
-        .tell_once(|run| assert!(run.await_ending(Status::OverLimit).message.contains("--memory")));
+    saved_items(8 << 10).tell_once(|run| assert!(run.await_ending(Status::OverLimit).message.contains("--memory")));
+}
+
+#[test]
+fn with_room_for_its_bundles_that_run_ends_well() {
+    saved_items(16 << 10).tell_once(|run| _ = run.await_ending(Status::Succeeded));
 }

@@ -22,7 +22,7 @@ use std::ops::Range;
 const FILES_A_CALL: usize = super::reading::BATCH_PIECES_MAX;
 /// Together, an engine's catalogues take one of these parts of the buffer at most. From half of that on, sheets are archived.
 const BUFFER_PARTS: u64 = 8;
-const SHEET_BYTES_MAX: u64 = 16 << 10;
+const SHEET_BYTES_MAX: u64 = 8 << 10;
 const SHEETS_A_BUFFER_MIN: u64 = 128;
 /// Their indexes take one of these parts of the memory for work.
 const WORK_PARTS: u64 = 4;

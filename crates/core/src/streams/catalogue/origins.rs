@@ -1,6 +1,6 @@
 //! Which attempt at which item of an `each` gave each file of a catalogue, and so how two editions of a stream differ.
 
-use super::{Catalogue, FILES_A_CALL, WORK_PARTS};
+use super::{Catalogue, FILES_A_CALL};
 use crate::checkpoints::Pos;
 use crate::sieve::Sieve;
 use crate::streams::{StreamId, Streams};
@@ -10,6 +10,8 @@ use std::ops::Range;
 
 /// The changes between two editions get this share of the memory for work.
 const CHANGES_SHARE: u64 = 32;
+/// None are noted once the indexes have this share. Their list doubles, and must leave the catalogue room to go on.
+const ORIGINS_SHARE: u64 = 16;
 
 /// One attempt at one item. Equal ones gave the same files, and rest on the same attempts at commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,7 +102,7 @@ impl Streams {
         let is_sifted = stream.nondeterministic && stream.sifted && *stream.shape == Shape::Stream(Type::File);
         let is_of_use = is_sifted && !stream.is_endless && (stream.shared || self.has_unsought(id));
         let stretch = start..stream.head.offset;
-        if is_of_use && !stretch.is_empty() && self.usage.indexes < self.limits.work_bytes / WORK_PARTS {
+        if is_of_use && !stretch.is_empty() && self.usage.indexes < self.limits.work_bytes / ORIGINS_SHARE {
             self.origins_mut(id).stretches.push((stretch, origin()));
             self.account(id);
         }

@@ -33,7 +33,10 @@ enum PageState {
 
 #[derive(Debug)]
 struct Page {
-    names: Vec<ChunkName>,
+    /// With where each starts in it.
+    names: Vec<(u64, ChunkName)>,
+    /// The starts of those that are being read.
+    loading: Vec<u64>,
     /// How many of those still exist.
     live: usize,
     bytes: u64,
@@ -45,6 +48,8 @@ pub(super) struct Storage {
     /// The bytes of the chunks that are in memory, and of the pages.
     pub memory: u64,
     spooled: u64,
+    /// How much of the buffer the rest of the engine has taken.
+    yielded: u64,
     last_rank: u64,
     pub cached: BTreeMap<u64, ChunkName>,
     read: BTreeMap<u64, ChunkName>,
@@ -74,6 +79,18 @@ impl Rank {
 impl Shelf {
     pub fn spooled_bytes(&self) -> u64 {
         self.storage.spooled
+    }
+
+    /// Takes what the buffer is to shrink to, and gives what it does. Entries can't spill, so they mustn't fill it.
+    pub fn shrink_buffer(&mut self, bytes: u64) -> u64 {
+        let (whole, entries) = (self.limits.buffer_bytes, self.memory() - self.storage.memory);
+        let bytes = bytes.max(whole / 4 + entries).min(whole);
+        self.storage.yielded = whole - bytes;
+        bytes
+    }
+
+    fn loaded_bytes_max(&self) -> u64 {
+        (self.limits.buffer_bytes - self.storage.yielded) / 4 * 3
     }
 
     pub fn has_page(&self, page: u64) -> bool {
@@ -220,24 +237,33 @@ impl Shelf {
     }
 
     pub fn begin_page(&mut self, id: u64) -> Vec<Piece> {
-        let names: Vec<ChunkName> = self.page_names().collect();
-        let mut pieces = Vec::new();
-        for name in &names {
-            let entry = self.entries.get_mut(name).expect("the chunk exists");
+        let (mut names, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for name in Vec::from_iter(self.page_names()) {
+            let entry = self.entries.get_mut(&name).expect("the chunk exists");
             entry.page = Some(id);
             self.storage.unsaved.remove(&entry.rank.spill_order().expect("it is here"));
-            pieces.push(Piece::Data(entry.bytes.clone().expect("it is in memory")));
+            let piece = Piece::Data(entry.bytes.clone().expect("it is in memory"));
+            names.push((bytes, name));
+            bytes += PagePart::extent_of(&piece);
+            pieces.push(piece);
         }
-        let bytes = pieces.iter().map(|piece| piece.size() as u64).sum();
         self.storage.spooled += bytes;
-        self.storage.pages.insert(id, Page { live: names.len(), names, bytes, state: PageState::Writing });
+        let (live, loading) = (names.len(), Vec::new());
+        self.storage.pages.insert(id, Page { live, names, loading, bytes, state: PageState::Writing });
         pieces
     }
 
-    /// The chunks that are still in a page, with their places there.
-    fn names_in(&self, id: u64) -> Vec<(usize, ChunkName)> {
-        let is_in = |(_, name): &(usize, ChunkName)| self.entries.get(name).is_some_and(|it| it.page == Some(id));
-        self.storage.pages[&id].names.iter().copied().enumerate().filter(is_in).collect()
+    /// The chunks that are still in a page, with their starts there.
+    fn names_in(&self, id: u64) -> Vec<(u64, ChunkName)> {
+        let is_in = |(_, name): &(u64, ChunkName)| self.entries.get(name).is_some_and(|it| it.page == Some(id));
+        self.storage.pages[&id].names.iter().copied().filter(is_in).collect()
+    }
+
+    /// Those of them that are asked for, and aren't in memory.
+    fn awaited_in(&self, id: u64) -> Vec<(u64, ChunkName)> {
+        let mut names = self.names_in(id);
+        names.retain(|(_, name)| self.entries[name].bytes.is_none() && self.entries[name].is_asked_for());
+        names
     }
 
     /// Gives the page's bytes.
@@ -261,7 +287,7 @@ impl Shelf {
 
     /// Has a chunk read from the spool, if it is only there, for a reader that will soon come to it.
     pub fn read_back(&mut self, name: ChunkName, stream: crate::streams::StreamId) {
-        if self.entries[&name].page.is_some() && self.storage.memory < self.limits.buffer_bytes / 4 * 3 {
+        if self.entries[&name].page.is_some() && self.storage.memory < self.loaded_bytes_max() {
             self.want(name, stream);
         }
     }
@@ -276,7 +302,7 @@ impl Shelf {
     }
 
     pub(super) fn start_loads(&mut self, outbox: &mut Outbox) {
-        let memory_max = self.limits.buffer_bytes / 4 * 3;
+        let memory_max = self.loaded_bytes_max();
         let has_room = |storage: &Storage| storage.loading < LOADS_MAX && storage.memory < memory_max;
         let is_stuck = |storage: &Storage| storage.loading == 0 && !storage.load_queue.is_empty() && !has_room(storage);
         // What has only just come stays until its reader has had a turn, or two readers would undo each other for ever.
@@ -284,10 +310,13 @@ impl Shelf {
         while (self.storage.loading == 0 || has_room(&self.storage))
             && let Some(id) = self.storage.load_queue.pop_front()
         {
-            if let Some(page) = self.storage.pages.get_mut(&id) {
-                page.state = PageState::Loading;
+            if self.has_page(id) {
+                let starts = Vec::from_iter(self.awaited_in(id).into_iter().map(|(start, _)| start));
+                let part = PagePart::new(starts.iter().map(|&start| start..start + 1));
+                let page = self.storage.pages.get_mut(&id).expect("the page exists");
+                (page.state, page.loading) = (PageState::Loading, starts);
                 self.storage.loading += 1;
-                outbox.act(Action::ReadPage { page: id, part: PagePart::whole() });
+                outbox.act(Action::ReadPage { page: id, part });
             }
         }
         self.drop_pages(outbox);
@@ -299,20 +328,21 @@ impl Shelf {
 
     pub fn on_page_read(&mut self, id: u64, pieces: Option<Vec<Piece>>, digests: &mut Digests) {
         self.storage.loading -= 1;
-        let pieces = pieces.unwrap_or_default();
-        for (at, name) in self.names_in(id) {
-            let entry = &self.entries[&name];
-            match pieces.get(at) {
-                _ if entry.bytes.is_some() || !entry.is_asked_for() => {}
-                Some(Piece::Data(bytes)) if digests.span_of(bytes) == entry.span => {
+        let (pieces, mut later) = (pieces.unwrap_or_default(), None);
+        let starts = std::mem::take(&mut self.storage.pages.get_mut(&id).expect("the page exists").loading);
+        for (start, name) in self.awaited_in(id) {
+            match starts.binary_search(&start).map(|at| pieces.get(at)) {
+                Err(_) => later = Some(name),
+                Ok(Some(Piece::Data(bytes))) if digests.span_of(bytes) == self.entries[&name].span => {
                     self.storage.loaded.insert(name, Some(self.now));
                     self.store(name, bytes.clone());
                     self.deliver(name);
                 }
-                _ => self.lose(name),
+                Ok(_) => self.lose(name),
             }
         }
         self.storage.pages.get_mut(&id).expect("the page exists").state = PageState::Saved;
+        later.into_iter().for_each(|name| self.load_soon(name));
         self.free_if_unused(id);
     }
 }
