@@ -45,6 +45,7 @@ which moves processor time by a factor of two. So only the counts and the peaks 
 | 80,000 builds of 8 kB | 256 | First | 190 | 147 | 12.9 | 1.14 |
 | 80,000 builds of 10 kB | 64 | First | 53 | 176 | 49, and 21 on the last build | 0.36, or 0.83 |
 | 400,000 files of 2 kB | 64 | First | 45 | 124 | 9.0 | 1.38 |
+| 400,000 files of 2 kB | 64 | Last | 46 | 99 | 16.3 | 0.61 |
 | 400,000 files of 2 kB | 256 | Second | 181 | 65 | 7.8 | 0.84 |
 
 One kill among 8,000 builds of 100 kB at 64 MiB ran 1 again at build 7,900, none at 7,000, and 43 at 2,000. With that size the [packs may still narrow](bugs/small-root-narrows-packs.md).
