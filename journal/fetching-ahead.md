@@ -69,6 +69,6 @@ with 4 to 5% fewer engine-seconds. A pack waited 0.88 and 0.97 s for its files, 
   1.6 and 1.25. A first run can't know which build is long, and the longest pack can't start before the last build has ended.
 - **The last builds.** With the longest first, a quarter of the pieces are made in the last seconds. The longest pack then shares its links with all
   others, and waits for up to 10 s. Links have no priorities.
-- **Data over half of `--spool`** still slows the builds, since their references count as unread on the root: 92 s against 68.
+- **Data over half of `--spool`** still slows the builds, since their references count as unread on the root: 92 s against 68. With a spool of 0.6 times the data, a first run takes 2.52 and a second 5.39.
 - A pool with more slots than the `each`'s width begins nothing ahead, and unnamed pools keep their lanes.
 - A pack on a silent engine has its files fetched during the lease only if there is room for a reserve. A berth could do it, and that isn't built.
