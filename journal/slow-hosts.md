@@ -45,8 +45,10 @@ Real processes with capped links, one run each, on a debug build and a machine w
 | 96 builds of 16 MB on 6 hosts of 4 engines, one at a tenth | | 1.02, 1.11 |
 | The same, late | | 1.44. Before editions, 1.64 |
 
-Engine-seconds go with the time, since the pool stays full. In the one run of the first row whose events were read, two packs went to the slow host. Its
-way in had not been found slow with its way out, most likely for want of credit. That exam is now free and is repeated. The table is from before that change.
+Engine-seconds go with the time, since the pool stays full. In one run of the first row, two packs went to the slow host. The guess was that its way in had
+gone unexamined for want of credit, so that exam is now free and is repeated. The table is from before that. After it the first row gave 1.06, 1.43, and 1.06 against
+another trial's calm run. Three trials at once, with no calm runs, took 2.0 to 2.3 times the limit, and two packs ran again in each. In the two whose events were read the builds
+took 15 s in place of 9, and those packs had gone to the slow host. So the guess wasn't all of it. Starved probes may lower the usual rate until the host is acquitted, which wasn't traced.
 
 **It always ends.** Work is undone only within 60 s of a verdict, for a host's first four verdicts, and an item moves only if it began before the verdict.
 A move is no loss, and an abandoned chunk loses no engine, so neither spends `--attempts`.
