@@ -137,11 +137,12 @@ impl Watched {
             text.read(text.kept(), |_, piece| tell(Told::Log(piece)))?;
         }
         let Reports { files, content, .. } = self.reports;
-        for (file, range) in files {
+        for (at, (file, range)) in files.iter().cloned().enumerate() {
             let length = range.end - range.start;
             let mut tell = |offset, data: Bytes| {
                 let is_last = offset + data.len() as u64 == length;
-                tell(Told::Report(Attachment { file: file.clone(), offset, data, is_last }))
+                let is_followed = is_last && at + 1 < files.len();
+                tell(Told::Report(Attachment { file: file.clone(), offset, data, is_last, is_followed }))
             };
             if length == 0 { tell(0, Bytes::new()) } else { content.read(range, tell) }?;
         }

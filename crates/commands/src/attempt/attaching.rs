@@ -52,7 +52,7 @@ impl Courier {
 
 impl Pieces<'_> {
     fn send(&mut self, data: Bytes, is_last: bool) -> io::Result<()> {
-        let piece = Attachment { file: self.file.clone(), offset: self.offset, data, is_last };
+        let piece = Attachment { file: self.file.clone(), offset: self.offset, data, is_last, is_followed: false };
         self.offset += piece.data.len() as u64;
         self.courier.0.blocking_send(piece).map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
@@ -114,7 +114,12 @@ impl Attempt {
             let mut turn = self.turn_to_attach().await;
             let (sender, mut pieces) = mpsc::channel(1);
             let job = tokio::task::spawn_blocking(move || job(Courier(sender)));
-            while let Some(piece) = pieces.recv().await {
+            let mut next = None;
+            while let Some(mut piece) = if next.is_some() { next.take() } else { pieces.recv().await } {
+                if piece.is_last {
+                    next = pieces.recv().await;
+                    piece.is_followed = next.is_some();
+                }
                 turn = self.turn_to_send(turn).await;
                 self.emit(CommandEvent::Attached(piece.into()));
             }

@@ -72,6 +72,8 @@ pub struct Attachment {
     pub data: Bytes,
     /// It closes a report or an artifact, which is kept only then.
     pub is_last: bool,
+    /// Another file comes after the one that it closes, so the two may be synced together.
+    pub is_followed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,8 @@
 //!
 //! Each gets its name only once all of it has come.
 
+use super::limit::Part;
+use super::unnamed::{Unnamed, WholeFile};
 use crate::root::reporting::Manifest;
 use bytes::Bytes;
 use offshoot_commands::{ArchiveMask, Mask, SecretForms, Surroundings, masked, masked_name};
@@ -48,6 +50,8 @@ pub struct Attachments {
     manifest: Option<Manifest>,
     /// The latest of each running attempt, until it is whole or has failed.
     reports: BTreeMap<Attempt, Option<Report>>,
+    /// With how the log calls each.
+    unnamed: Unnamed<(Attempt, String)>,
     failures: BTreeMap<Attempt, Failure>,
     /// How many reports with a secret in their names each running attempt has begun.
     masked_names: BTreeMap<Attempt, usize>,
@@ -143,9 +147,8 @@ fn as_path(text: &str) -> PathBuf {
 
 impl Attachments {
     pub fn new(state: &Path) -> Self {
-        // A root that was killed may have left some.
-        _ = fs::remove_dir_all(state.join(folder::ARRIVING));
         Self {
+            unnamed: Unnamed::take_over(state),
             manifest: None,
             state: state.into(),
             key_url: None,
@@ -183,11 +186,22 @@ impl Attachments {
         };
         let path = &self.name_report((command.into(), attempt), path, piece.offset == 0);
         let name = Path::new(folder).join(as_path(command)).join(attempt.to_string()).join(as_path(path));
-        let trouble = match self.save_report((command.into(), attempt), name, piece) {
-            Ok(warning) => warning.map(|warning| format!(": {warning}")),
-            Err(error) => Some(format!(" could not be saved: {error}")),
-        };
-        trouble.map_or_else(String::new, |it| format!("[{option}: `{}`{it}]\n", path.replace('\0', "%")))
+        let title = format!("{option}: `{}`", path.replace('\0', "%"));
+        match self.save_report((command.into(), attempt), name, &title, piece) {
+            Ok(warning) => warning.map_or_else(String::new, |warning| format!("[{title}: {warning}]\n")),
+            Err(error) => unsaved(&title, &error),
+        }
+    }
+
+    /// Comes before pieces are confirmed. Gives a line for each file that is lost.
+    pub fn name_what_is_due(&mut self) -> Vec<Part> {
+        self.name_files(|_| false)
+    }
+
+    fn name_files(&mut self, has_ended: impl Fn(&Attempt) -> bool) -> Vec<Part> {
+        let lost = self.unnamed.name_if_due(|(attempt, _)| has_ended(attempt)).into_iter();
+        lost.map(|(((name, attempt), title), error)| Part { name, attempt, text: unsaved(&title, &error).into() })
+            .collect()
     }
 
     /// Names that differ only in their secrets are told apart by a number.
@@ -201,16 +215,18 @@ impl Attachments {
         masked.replace("***", &format!("masked~{count}"))
     }
 
-    pub fn end(&mut self, command: &str, attempt: u32) {
+    pub fn end(&mut self, command: &str, attempt: u32) -> Vec<Part> {
         let attempt = (command.into(), attempt);
         self.reports.remove(&attempt);
         self.failures.remove(&attempt);
         self.masked_names.remove(&attempt);
+        self.name_files(|owner| *owner == attempt)
     }
 
     /// Drops those that are still on their way.
     pub fn finish(&mut self) {
         self.reports.clear();
+        self.name_files(|_| true);
         _ = fs::remove_dir(self.state.join(folder::ARRIVING));
     }
 
@@ -219,7 +235,13 @@ impl Attachments {
     }
 
     /// May give a warning. The rest of a file that has failed is passed over.
-    fn save_report(&mut self, attempt: Attempt, name: PathBuf, piece: &Attachment) -> io::Result<Option<&'static str>> {
+    fn save_report(
+        &mut self,
+        attempt: Attempt,
+        name: PathBuf,
+        title: &str,
+        piece: &Attachment,
+    ) -> io::Result<Option<&'static str>> {
         // It stays `None` if this piece fails.
         let earlier = self.reports.insert(attempt.clone(), None);
         let mut report = match earlier {
@@ -234,14 +256,14 @@ impl Attachments {
             return Ok(None);
         }
         report.file.append(&report.mask.finish())?;
-        let path = self.state.join(&report.name);
-        path.parent().map_or(Ok(()), offshoot_os::create_private_dir)?;
-        // The manifest has a hash, by which one that a power loss has cut short is never sent.
-        if self.manifest.is_none() {
-            fs::OpenOptions::new().append(true).open(&report.temporary)?.sync_data()?;
+        let temporary = Path::new(folder::ARRIVING).join(report.temporary.file_name().expect("it has one"));
+        let file = WholeFile { temporary, name: report.name };
+        match &mut self.manifest {
+            // It has a hash, by which one that a power loss has cut short is never sent.
+            Some(manifest) => file.rename(&self.state).and_then(|()| manifest.add(&file.name))?,
+            None => self.unnamed.add(file, (attempt, title.into()), piece.is_followed),
         }
-        report.temporary.persist(path)?;
-        self.manifest.as_mut().map_or(Ok(()), |manifest| manifest.add(&report.name))?;
+        report.temporary.disable_cleanup(true);
         Ok(report.mask.warning())
     }
 
@@ -330,6 +352,10 @@ impl Attachments {
     }
 }
 
+fn unsaved(title: &str, error: &io::Error) -> String {
+    format!("[{title} could not be saved: {error}]\n")
+}
+
 fn create(path: &Path) -> io::Result<fs::File> {
     path.parent().map_or(Ok(()), offshoot_os::create_private_dir)?;
     offshoot_os::private_file_options().write(true).create(true).truncate(true).open(path)
@@ -370,7 +396,7 @@ mod tests {
 
     fn piece(file: AttachedFile) -> Attachment {
         let data = r#"{"program": "", "env": [], "secrets": [], "gaps": []}"#.into();
-        Attachment { file, offset: 0, data, is_last: false }
+        Attachment { file, offset: 0, data, is_last: false, is_followed: false }
     }
 
     #[test]
@@ -402,7 +428,7 @@ mod tests {
         let arriving = || fs::read_dir(state.path().join(FAILED).join(ARRIVING)).unwrap().count();
         (0..20).for_each(|attempt| _ = attachments.save("sh", attempt, &piece(AttachedFile::Folders)));
         assert_eq!(arriving(), FAILURES_MAX);
-        (0..20).for_each(|attempt| attachments.end("sh", attempt));
+        (0..20).for_each(|attempt| _ = attachments.end("sh", attempt));
         assert_eq!(arriving(), 0);
     }
 
@@ -416,15 +442,21 @@ mod tests {
                 let (first, mut said) = (attempt, String::new());
                 for (offset, data) in [(0, "one"), (3, "two"), (6, "")] {
                     let file = AttachedFile::Artifact(name.into());
-                    let piece = Attachment { file, offset, data: data.into(), is_last: offset == 6 };
+                    let piece =
+                        Attachment { file, offset, data: data.into(), is_last: offset == 6, is_followed: offset == 6 };
                     said += &attachments.save("sh", attempt, &piece);
                     match random.u8(..8) {
                         _ if piece.is_last => continue,
-                        0 => attachments.end("sh", attempt),
+                        0 => _ = attachments.end("sh", attempt),
                         1 => std::mem::forget(std::mem::replace(&mut attachments, Attachments::new(state.path()))),
                         _ => continue,
                     }
                     attempt += 1;
+                }
+                // Its attempt ends, or its root dies.
+                match random.bool() {
+                    true => _ = attachments.end("sh", attempt),
+                    false => std::mem::forget(std::mem::replace(&mut attachments, Attachments::new(state.path()))),
                 }
                 let read = |it| fs::read_to_string(state.path().join(format!("{ARTIFACTS}/sh/{it}/{name}"))).ok();
                 let kept = Vec::from_iter((first..=attempt).filter_map(read));
@@ -443,7 +475,11 @@ mod tests {
             let mut attachments = Attachments::new(state.path()).hiding(&["hunter2".into()]);
             for (offset, data) in [(0, text.slice(..cut)), (cut as u64, text.slice(cut..))] {
                 let file = AttachedFile::Report("r".into());
-                attachments.save("sh", 1, &Attachment { file, offset, data, is_last: offset > 0 });
+                attachments.save(
+                    "sh",
+                    1,
+                    &Attachment { file, offset, data, is_last: offset > 0, is_followed: offset > 0 },
+                );
             }
             attachments.end("sh", 1);
             assert_eq!(fs::read_to_string(state.path().join(REPORTS).join("sh/1/r")).unwrap(), "a *** hu");

@@ -8,6 +8,7 @@ mod masks;
 mod numbering;
 mod reader;
 mod repeats;
+mod unnamed;
 mod writer;
 
 pub use attachments::Remains;

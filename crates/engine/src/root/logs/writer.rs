@@ -191,7 +191,8 @@ impl LogWriter {
                     }
                     LogInput::Ended { command, attempt, has_failed } => {
                         let attempt = self.numbering.lock().number(&command, attempt);
-                        self.attachments.end(&command, attempt);
+                        let lost = self.attachments.end(&command, attempt);
+                        self.admit_masked(lost, &mut parts, &mut kept);
                         self.repeats.end(&command, attempt);
                         let held = self.masks.release(|name, other| other == attempt && is_log_of(name, &command));
                         self.admit(held, &mut parts, &mut kept);
@@ -199,6 +200,8 @@ impl LogWriter {
                     }
                 }
             }
+            let lost = self.attachments.name_what_is_due();
+            self.admit_masked(lost, &mut parts, &mut kept);
             let held = self.masks.release(|_, _| is_over);
             self.admit(held, &mut parts, &mut kept);
             health = health.and_then(|()| self.save(&kept, (self.clock)()).inspect_err(&failed));
@@ -257,6 +260,11 @@ impl LogWriter {
             self.limit.admit(&part, kept);
             all.push(part);
         }
+    }
+
+    fn admit_masked(&mut self, new: Vec<Part>, all: &mut Vec<Part>, kept: &mut Vec<Part>) {
+        let new = Vec::from_iter(new.into_iter().map(|part| self.masks.pass(part)));
+        self.admit(new, all, kept);
     }
 
     fn save(&mut self, parts: &[Part], time: u32) -> io::Result<()> {
