@@ -122,3 +122,22 @@ fn artifacts_outlast_their_roots_folder_beside_those_that_an_earlier_release_lef
         assert!(part.text().unwrap() == big[1_000_001..2_500_001]);
     });
 }
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on PATH"]
+fn small_artifacts_come_whole_out_of_the_packs_that_they_share() {
+    seaweed::with_bucket(|| {
+        let service = Service::new(&["--state=s3://test/packed"]);
+        let script = "for n in $(seq 40); do yes $n | head -c $((n * 4000)) > $n; done";
+        service.write("p.flow", format!("treatment main() {{ sh('''{script}''', artifacts: [\"*\"]) }}"));
+        let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
+        service.expect(&id, "succeeded");
+        for number in 1..=40 {
+            let path = format!("/v1/runs/{id}/files/commands.artifacts/sh/1/{number}");
+            let text = &format!("{number}\n").repeat(number * 2000)[..number * 4000];
+            assert!(service.text(&path) == text, "{number}");
+            let part = service.request(Method::GET, &path).header("range", "bytes=1-10").send().unwrap();
+            assert_eq!(part.text().unwrap(), text[1..11]);
+        }
+    });
+}
