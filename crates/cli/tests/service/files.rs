@@ -129,7 +129,7 @@ fn small_artifacts_come_whole_out_of_the_packs_that_they_share() {
     seaweed::with_bucket(|| {
         let service = Service::new(&["--state=s3://test/packed"]);
         let script = "for n in $(seq 40); do yes $n | head -c $((n * 4000)) > $n; done";
-        service.write("p.flow", format!("treatment main() {{ sh('''{script}''', artifacts: [\"*\"]) }}"));
+        service.write("p.flow", &format!("treatment main() {{ sh('''{script}''', artifacts: [\"*\"]) }}"));
         let id = service.command(&["submit", "p.flow"], 0).0.trim().to_owned();
         service.expect(&id, "succeeded");
         for number in 1..=40 {
