@@ -28,9 +28,19 @@ The options were weighed by reading, and only the chosen ones were built.
 
 ## Cost
 
-With a local state each file is synced before it gets its name, on the log's thread. On a debug build and a loaded machine, one command with 2,000 artifacts
-took 5.6 and 5.9 s, against 0.4 and 0.5 s with its state in memory. 1,000 commands with a report each took 4.9 and 7.3 s, against 2.1 and 3.8 s. To sync many at once, a
-root would have to confirm files that aren't yet named, and its successor to finish that.
+With a local state each file is synced before it gets its name, on the log's thread. At first they were synced one by one. Now the engine says whether another file
+follows, and up to 256 wait to be synced on 16 threads. A thawed attempt doesn't send those again, so they are listed with their hashes, and the next root names them.
+`syncfs` wasn't tried, since it waits for other programs' writes. With a bucket, files under 128 KiB that are sent together share an object.
+
+One command with 2,000 small artifacts, on a machine with a load of over 100. The last column is of a development build, and the others of release builds.
+
+| | 0.5.0 | One by one | Together |
+|---|---|---|---|
+| Local state | 1.0 and 1.1 s | 3.5 and 4.8 s | 2.0 and 2.2 s |
+| The same as a cache's hit | 0.3 and 0.4 s | 4.6 and 5.4 s | 0.9 and 1.1 s |
+| Requests of a served run with a bucket | 28, with no artifacts there | 2,038 | 107 |
+
+A command with one report still waits for a sync. A listing or a download from a bucket reads the whole manifest, at a request for each commit that had a file.
 
 ## Left
 
