@@ -77,6 +77,12 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
     })
 }
 
+/// Whether the scope waits for a slot, and its command will read all that this reader gives it. No engine can say so yet.
+pub(super) fn awaits_as_files(execution: &Execution, id: NodeId, reader: ReaderId) -> bool {
+    let waiting = execution.hand_off_at(id).and_then(|hand_off| execution.fetching_ahead.readers.get(&hand_off));
+    waiting.is_some_and(|it| it.files == execution.streams.stream_of(reader))
+}
+
 /// How many items an `each` may begin beyond its `width`, when all of their commands are in this hand-off to a named pool.
 /// The pool's `slots` then keep the commands to that width.
 pub(super) fn places_ahead(execution: &Execution, id: NodeId, width: u64, slots: usize) -> u64 {

@@ -153,6 +153,10 @@ impl Execution {
         }
     }
 
+    fn supplied_bytes(&self, id: NodeId) -> u64 {
+        self.pooled_inputs_with_risks(id).map(|(input, _)| self.streams.head(input).offset).sum()
+    }
+
     /// Has those inputs come although their reader has no engine.
     pub(super) fn await_pooled_inputs(&mut self, id: NodeId, hand_off: HandOffId) {
         for stream in self.pooled_inputs(id) {
@@ -179,12 +183,24 @@ impl Execution {
             if is_waiting && self.streams.head(stream).ended() {
                 self.placement.set_near(hand_off, super::each::nearness::holder_of_inputs(self, id));
             }
-            let bytes = self.pooled_inputs_with_risks(id).map(|(input, _)| self.streams.head(input).offset).sum();
             let supply = if is_waiting { self.supply_while_waiting(id) } else { self.supply_of(id) };
             let is_held = is_waiting && supply == Supply::Ended && fetching_ahead::hold_for_others(self, hand_off);
-            self.placement.set_supply(hand_off, if is_held { Supply::Dry } else { supply }, bytes);
+            self.placement.set_supply(hand_off, if is_held { Supply::Dry } else { supply }, self.supplied_bytes(id));
             if is_waiting {
                 fetching_ahead::follow_files(self, hand_off);
+            }
+        }
+    }
+
+    /// Other streams may have taken the room in which this one was to wait, so that it now needs its reader.
+    pub(super) fn follow_stalled_input(&mut self, stream: StreamId) {
+        let Some(readers) = self.pooled_readers.get(&stream).filter(|_| self.streams.is_out_of_room(stream)) else {
+            return;
+        };
+        for hand_off in Vec::from_iter(readers.iter().copied()) {
+            let id = self.hand_offs[hand_off];
+            if self.placement.delegate_of(hand_off).is_none() && self.supply_while_waiting(id) == Supply::Flowing {
+                self.placement.set_supply(hand_off, Supply::Flowing, self.supplied_bytes(id));
             }
         }
     }

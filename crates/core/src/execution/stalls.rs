@@ -25,6 +25,7 @@ impl Execution {
                 self.streams.excuse(stream);
             }
             self.streams.review_stall(stream, diagnosis);
+            self.follow_stalled_input(stream);
             abandoned.extend(slow.filter(|&slow| self.streams.is_abandoned(slow)));
         }
         for reader in abandoned {
