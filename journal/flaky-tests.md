@@ -131,3 +131,4 @@ Reading the tests' sleeps found few that can fail a test. Most give a fault its 
 |---|---|---|
 | `flipped_bits_and_replays_deliver_nothing_wrong` or its twin, 1 of 120 | It met 4 harms where it requires 50. One proxy had no connection at all and the other three, so the engines had reached each other's own addresses. No byte was wrong. | Fresh pairs converse, five at most, until one has met the 50. Each pair's traffic is checked. |
 | `a_root_gets_a_pipelines_secret_just_if…`, once in CI | [poll-applies-replaced-file](bugs/poll-applies-replaced-file.md) | None. The product was mended. |
+| `a_replica_that_would_start_isolated_runs…`, once | Its SeaweedFS never came up. It runs in a network of its own, where the lock on a port, a UDP socket, kept no other test from that number. SeaweedFS names sockets in `/tmp` after its ports, so it joined another test's master. | The lock is a file in `/tmp`. |

@@ -1,11 +1,10 @@
 # resume-refusal-shows-secret
 
-Status: open
+Status: fixed
 Class: A
 Group: 6
-Summary: If a source's name holds a secret, a `resume` that refuses the run because that file has changed shows the name unmasked.
 
 - **Found by** a model, on 0.5.0 too.
 - **Cause.** `take_over` in `crates/cli/src/commands/resume.rs` checks the sources before `Live::start` sets the root's mask.
-- **A fix to try.** Recall the secrets' earlier values and call `outward::hide` in `Prepared::open_all`, and pass each refusal through it.
-- **Test.** `checks/open-bugs/tests/resume-refusal-shows-secret`.
+- **Fix.** A refusal that comes from the run's records is masked with the secrets and their earlier values. If those can't be recalled, it is withheld.
+- **Test.** `checks/cases/resume-refusal-shows-secret`.

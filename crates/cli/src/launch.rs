@@ -6,7 +6,7 @@ use crate::progress::Progress;
 use crate::returning::WayBack;
 use crate::turn;
 use offshoot_core::{FailureKind, Outcome, Secrets, Status};
-use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Root};
+use offshoot_engine::{EventFile, Finish, Launch, LogReader, Orchestrator, Refused, Root};
 use offshoot_graph::{Op, Platform, Program, Value};
 use offshoot_orchestrator::{Client, LocalOptions};
 use offshoot_run::cache::PastFile;
@@ -190,7 +190,26 @@ fn has_cached_command(program: &Program) -> bool {
     nodes.any(|node| matches!(&node.op, Op::Command(command) if command.is_cached()))
 }
 
+fn secret_history(record: &Record, briefing: Option<&Briefing>) -> SecretHistory {
+    match briefing {
+        Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
+        None => SecretHistory::of_user(&record.id),
+    }
+}
+
 impl Ready {
+    /// A refusal that comes from the run's own records may quote a path that holds a secret.
+    pub fn masked(&self, mut refused: Refused, state: &Path) -> Refused {
+        let Refused { outcome, refusal } = &mut refused;
+        let quotes_records =
+            refusal.is_none() && outcome.status != Status::Invalid && outcome.kind != FailureKind::Outage;
+        if quotes_records && !self.secrets.is_empty() {
+            let history = secret_history(&self.prepared.record, self.prepared.briefing.as_ref());
+            outcome.message = offshoot_engine::masked_refusal(outcome.message.clone(), &self.secrets, &history, state);
+        }
+        refused
+    }
+
     /// For a run that needs no root after all.
     pub fn end_events(self, outcome: Outcome) -> Result {
         self.events.map_or(Ok(()), |events| events.finish(outcome)).map_err(Error::failed_to("write the events"))
@@ -237,10 +256,7 @@ impl Ready {
         let is_crowded = briefing.as_ref().is_some_and(|briefing| briefing.bulletin.is_some());
         let progress = (!options.quiet).then(|| Progress::start(&root, state, is_crowded));
         let request = briefing.as_ref().map_or(way_back.as_ref().map(|way| way.request), |briefing| briefing.request);
-        let secret_history = (!secrets.is_empty()).then(|| match &briefing {
-            Some(briefing) => SecretHistory::in_service(&record.id, briefing.secret_keys.clone()),
-            None => SecretHistory::of_user(&record.id),
-        });
+        let secret_history = (!secrets.is_empty()).then(|| secret_history(&record, briefing.as_ref()));
         let turn = briefing.as_ref().and_then(|briefing| briefing.kept_turn.clone());
         options.timeout = turn.as_ref().and_then(|turn| turn.timeout_left).or(options.timeout);
         let launch = Launch {

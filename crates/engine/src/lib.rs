@@ -27,6 +27,7 @@ mod workers;
 
 pub use child::run_child;
 pub use intermittent::keep_to_few_threads;
+pub use masking::masked_refusal;
 pub use outward::text as masked_text;
 pub use root::control::{Endpoint, ask_root, is_live};
 pub use root::events::EventFile;

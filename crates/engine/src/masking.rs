@@ -6,6 +6,7 @@ use offshoot_core::Secrets;
 use offshoot_graph::UNKNOWN_SECRET;
 use offshoot_run::secret_history::{Recalled, SecretHistory};
 use offshoot_storage::Store;
+use std::path::Path;
 use std::sync::Arc;
 
 /// It also closes this engine's memory to its commands, which may not have been given those secrets.
@@ -36,6 +37,14 @@ pub fn with_earlier_secrets(
     secrets.extend((0..).zip(earlier).map(|(number, value)| (format!("earlier:{number}").into(), value.into())));
     crate::outward::hide(&secrets);
     Ok(secrets)
+}
+
+/// Hides secrets, with their earlier values, in the message of a root that is refused before it has its mask.
+pub fn masked_refusal(message: String, secrets: &Secrets, history: &SecretHistory, state: &Path) -> String {
+    let recalled =
+        offshoot_storage::secrets_note(state).ok().and_then(|note| history.recall(note.as_deref(), secrets).ok());
+    let earlier = recalled.map_or(vec![UNKNOWN_SECRET.into()], |it| it.earlier);
+    masked_ending(message, "", &Vec::from_iter(secrets.values().cloned().chain(earlier.into_iter().map(Bytes::from))))
 }
 
 /// Hides secrets in the run's last message. Its start may be what the root was `told` of the run's end, which holds no data.

@@ -59,7 +59,7 @@ pub struct Options {
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_lease, help_heading = "Limits")]
     #[arg(group = SUBMITTABLE)]
     pub lease: Duration,
-    /// The longest wait for an engine
+    /// The longest wait for an engine, or the state's store
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration, help_heading = "Limits")]
     #[arg(group = SUBMITTABLE)]
     pub deadline: Duration,

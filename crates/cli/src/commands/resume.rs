@@ -197,7 +197,7 @@ pub fn resume(
                 let saved = Ending::now(outcome.clone(), None, false).save(state, true);
                 return saved.map(|()| outcome).map_err(Error::failed_to("record how the run ended"));
             }
-            root => root?,
+            root => root.map_err(|refused| ready.masked(refused, state))?,
         };
     if changed {
         record.save_options(state, &merged).map_err(Error::failed_to("store the run's options"))?;
