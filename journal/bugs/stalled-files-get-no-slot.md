@@ -11,4 +11,6 @@ Group: 18
   the room afterwards, its `filter` stopped, and nothing judged again.
 - **Fix.** The review of stalled streams judges again (`follow_stalled_input`).
 - **Left.** [short-spool-idles-last-slot](short-spool-idles-last-slot.md).
+  In the simulator, 48 builds and 48 packs with `stop_early` on six slots, with data of about the size of the spool, start their first pack at 23 s
+  with or without the fix. The builds need 8 s. That is untraced.
 - **Test.** `checks/cases/stalled-files-get-no-slot`.
