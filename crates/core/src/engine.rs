@@ -227,6 +227,7 @@ impl Engine {
             Input::Tape(news) => self.execution.on_tape_news(news),
             Input::JobDone(done) => self.execution.on_job_done(done),
             Input::PageWritten { page, saved } => self.execution.streams_mut().on_page_written(page, saved),
+            Input::FreeDisk { bytes } => self.execution.streams_mut().note_free_disk(bytes),
             Input::PageRead { page, pieces } => self.execution.streams_mut().on_page_read(page, pieces),
             Input::CachedRead(chunk, bytes) => self.execution.streams_mut().on_cached_read(chunk, bytes),
             Input::UploadsChecked { id, are_there } => self.execution.on_uploads_checked(id, are_there),

@@ -431,11 +431,13 @@ fn read_page(spool: &Spool, page: u64, part: &offshoot_core::PagePart) -> [Input
 
 fn write_page(spool: &Spool, page: u64, pieces: Vec<Piece>) -> impl Iterator<Item = Input> + use<> {
     let written = Input::PageWritten { page, saved: spool.write(page, &pieces) };
-    let is_short = spool.has_run_short();
+    let free_bytes = spool.free_disk_bytes();
+    let is_short = free_bytes.is_some_and(|it| spool.has_run_short(it));
     if is_short {
         crate::warn(
             "this engine's scratch disk is nearly full. Its work will move, unless it is the root or the work has moved for that before",
         );
     }
-    [written].into_iter().chain(is_short.then_some(Input::ShortOfDisk))
+    let free = free_bytes.map(|bytes| Input::FreeDisk { bytes });
+    free.into_iter().chain([written]).chain(is_short.then_some(Input::ShortOfDisk))
 }

@@ -653,7 +653,11 @@ impl Execution {
             return self.end_once_drained(id);
         }
         for (output, out) in read.into_iter().flatten() {
-            let room = if self.command(id).reading[output as usize] { 0 } else { self.streams.room(out) };
+            let room = match output {
+                _ if self.command(id).reading[output as usize] => 0,
+                CommandOutput::Files => self.streams.room_for_files(out),
+                _ => self.streams.room(out),
+            };
             if room > 0 {
                 self.command(id).reading[output as usize] = true;
                 let (bytes_max, is_look_up) = (room as usize, self.command(id).cache_task == Some(CacheTask::Fetch));

@@ -217,9 +217,10 @@ impl Execution {
     }
 
     fn fail_for_overflow(&mut self, stream: StreamId) {
+        let cause = if self.streams.has_filled_disk() { ". The disk that the spool is on is full" } else { "" };
         let message = format!(
             "one reader of this connection fell behind another by more than the spool holds ({} bytes), and the data \
-             can't be made again",
+             can't be made again{cause}",
             self.streams.spool_quota()
         );
         self.fail(Outcome::of_full_spool(&self.stream_name(stream), &message));

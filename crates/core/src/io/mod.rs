@@ -88,6 +88,10 @@ pub enum Input {
     LeaveWithin(Time),
     /// The same, unless the work has moved for this reason before.
     ShortOfDisk,
+    /// What is free on the spool's disk, after a page was written.
+    FreeDisk {
+        bytes: u64,
+    },
     /// The process's resident size, or 0 once that is far from the limit. It comes often while it isn't.
     Resident {
         bytes: u64,

@@ -55,6 +55,8 @@ pub(super) struct Spool {
     refused: bool,
     /// A lower quota, and when it was set.
     disk_full: Option<(u64, Time)>,
+    /// What its disk had free after the last write, if that is known.
+    free_disk_bytes: Option<u64>,
     /// The engine's memory when it last found nothing to spill.
     pub(super) fruitless_at: Option<u64>,
 }
@@ -150,6 +152,20 @@ impl Streams {
 
     pub fn is_half_full(&self) -> bool {
         self.spool.refused || self.spooled_bytes() >= self.spool_quota() / 2
+    }
+
+    pub fn note_free_disk(&mut self, bytes: u64) {
+        self.spool.free_disk_bytes = Some(bytes);
+    }
+
+    /// Whether the spool has as much as is still free on its disk, which may be far less than the quota.
+    pub fn has_half_of_disk(&self) -> bool {
+        self.spool.free_disk_bytes.is_some_and(|free| self.spooled_bytes() >= free)
+    }
+
+    /// Whether its disk has refused a page so lately that this may be why a reader lost its data.
+    pub fn has_filled_disk(&self) -> bool {
+        self.spool.disk_full.is_some_and(|(_, since)| self.now < since + FULL_DISK_PATIENCE * 3)
     }
 
     /// Lets go of what no reader needs.

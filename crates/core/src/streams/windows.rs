@@ -206,6 +206,14 @@ impl Streams {
         if self.may_run_ahead(id) { self.chunk_to_produce(id) } else { 0 }
     }
 
+    /// A command's files are asked for as it starts, before the engine that takes them has sought. The least window would
+    /// then cut off the start of the first file, which is too short to be lent, and stays in its `each`'s transcript.
+    pub fn room_for_files(&mut self, id: StreamId) -> u64 {
+        let (room, stream) = (self.room(id), &self.streams[id]);
+        let is_sent = || stream.readers.iter().any(|&reader| self.readers[reader].sender.is_some());
+        if room > 0 && stream.head.offset == 0 && self.direct && is_sent() { self.chunk_to_produce(id) } else { room }
+    }
+
     /// For an inbound stream: the offset up to which it can take data, and its window.
     pub(super) fn intake(&mut self, id: StreamId) -> (u64, u64) {
         let head = self.streams[id].head.offset;

@@ -132,10 +132,13 @@ impl Spool {
         self.remove(spares.iter().map(|spare| spare.number).collect());
     }
 
+    pub fn free_disk_bytes(&self) -> Option<u64> {
+        offshoot_os::free_disk_bytes(&self.folder).ok()
+    }
+
     /// True once, when a disk that had room runs short. One that was short from the start doesn't count, or engines
     /// that share it would pass their work on for ever.
-    pub fn has_run_short(&self) -> bool {
-        let Ok(free) = offshoot_os::free_disk_bytes(&self.folder) else { return false };
+    pub fn has_run_short(&self, free: u64) -> bool {
         let mut state = self.state.lock();
         let before = state.room;
         if before != Room::Short {
@@ -153,7 +156,7 @@ impl Spool {
     /// Outputs may share the disk, and can't wait for room. A refused page has the core drop what it can make again.
     fn crowds_its_disk(&self) -> bool {
         let headroom = (self.state.lock().page_bytes / 4).min(HEADROOM_BYTES_MAX);
-        offshoot_os::free_disk_bytes(&self.folder).is_ok_and(|free| free < headroom)
+        self.free_disk_bytes().is_some_and(|free| free < headroom)
     }
 
     fn take_slot(&self) -> Slot {

@@ -365,6 +365,10 @@ impl<'a> Scene<'a> {
         must(self.world.perform(self.root(), Task::Input(Input::EventsLag(do_lag))));
     }
 
+    pub fn set_disk_bytes(&mut self, engine: EngineId, bytes: u64) {
+        self.world.machine(engine).spool.disk_bytes = Some(bytes);
+    }
+
     pub fn run_short_of_disk(&mut self, engine: EngineId) {
         self.world.note_strike(Hazard::Leave, engine);
         must(self.world.perform(engine, Task::Input(Input::ShortOfDisk)));

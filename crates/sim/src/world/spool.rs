@@ -24,12 +24,14 @@ pub struct Spool {
     pages: BTreeMap<u64, Page>,
     bytes: u64,
     quota_bytes: u64,
+    /// If a story has given its disk a size.
+    pub disk_bytes: Option<u64>,
     losses: u32,
 }
 
 impl Spool {
     pub fn new(quota_bytes: u64) -> Self {
-        Self { pages: BTreeMap::new(), bytes: 0, quota_bytes, losses: 0 }
+        Self { pages: BTreeMap::new(), bytes: 0, quota_bytes, disk_bytes: None, losses: 0 }
     }
 
     pub fn drop_page(&mut self, id: u64) -> Checked {
@@ -62,6 +64,11 @@ impl World<'_> {
 
     pub(super) fn finish_write(&mut self, engine: EngineId, id: u64, pieces: Vec<Piece>) -> Checked {
         let saved = self.weather.disk_full_percent == 0 || !self.dice.percent(self.weather.disk_full_percent);
+        let Spool { bytes, disk_bytes, .. } = self.machine(engine).spool;
+        let saved = saved && disk_bytes.is_none_or(|size| bytes <= size);
+        if let Some(size) = disk_bytes {
+            self.hand_in(engine, Input::FreeDisk { bytes: size.saturating_sub(bytes) })?;
+        }
         self.record.disk_failed |= !saved;
         self.record.disk_was_full |= !saved;
         self.count(if saved { "pages written" } else { "pages refused" });

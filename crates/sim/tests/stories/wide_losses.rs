@@ -198,6 +198,30 @@ fn a_loss_among_more_items_than_can_be_remembered_costs_only_its_own() {
     }
 }
 
+/// The quota is far larger than the disk, and the output that would come home is too.
+#[test]
+fn chunks_that_come_home_leave_half_of_the_disk_free() {
+    let little_memory = |mut it: Conditions<'_>| {
+        lend(&mut it);
+        let limits = &mut it.settings.limits;
+        (limits.work_bytes, limits.buffer_bytes, limits.page_bytes) = (96 << 10, 32 << 10, 1 << 10);
+        (limits.chunk_bytes_max, limits.window_bytes_min, limits.window_bytes_max) = (1 << 10, 1 << 10, 4 << 10);
+    };
+    let program = r#"
+        let built = range(200) | each(n => {
+            exec(["build{n}", "prelude=1000", "differs_from=0", "works_ms=50"]) on pool(size: 4)
+        }, width: 4)
+        built.stdout | exec(["pack"], after: [built.status | count()]) on engine() | write("pack")
+    "#;
+    story(program).with(little_memory).tell_once(|run| {
+        run.set_disk_bytes(run.root(), 64 << 10);
+        run.until(|run| run.starts("pack") > 0);
+
+        assert!(run.count("pages written") > 0);
+        assert_eq!((run.count("pages refused"), run.most_starts()), (0, 1));
+    });
+}
+
 /// Their references are in pages of the spool, beside those of items that have come home and are forgotten.
 #[test]
 fn a_lost_chunk_takes_no_other_from_its_page() {

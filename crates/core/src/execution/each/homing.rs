@@ -1,6 +1,6 @@
 //! Keeps the [lineage](super::lineage) within its share of the memory, without forgetting what a loss would need.
 //!
-//! **Each chunk that a reader may ask for is on this engine, is acknowledged, or has a record.** So from half of the share on,
+//! **Each chunk that a reader may ask for is on this engine, is acknowledged, or has a record.** So near the end of the share,
 //! the oldest items' chunks are fetched, which makes their records useless. At the full share the join waits for that. A fetch
 //! needs no reader, so the wait ends. Records go sooner only if the spool has no room for their chunks.
 
@@ -10,11 +10,21 @@ use crate::execution::{Execution, NodeId};
 
 /// Records and transcripts get this share of the memory for work.
 const MEMORY_SHARE: u64 = 4;
+/// They get as much again of what is beyond this. A record of 2 KB keeps megabytes off this engine's link and disk.
+const SMALL_WORK_BYTES: u64 = 32 << 20;
+/// Chunks begin to come home at half of the share, or this far from its end. That is thousands of items before the join waits.
+const LEAD_BYTES_MAX: u64 = 4 << 20;
 /// Nothing tells a join that waits when other streams fill the spool.
 const REVIEW_INTERVAL: Time = Time::from_millis(250);
 
 fn share(execution: &Execution) -> u64 {
-    execution.limits.work_bytes / MEMORY_SHARE
+    let work_bytes = execution.limits.work_bytes;
+    work_bytes / MEMORY_SHARE + work_bytes.saturating_sub(SMALL_WORK_BYTES) / MEMORY_SHARE
+}
+
+fn excess(execution: &Execution) -> u64 {
+    let share = share(execution);
+    execution.budget.lineage.bytes().saturating_sub((share / 2).max(share.saturating_sub(LEAD_BYTES_MAX)))
 }
 
 pub(super) fn is_full(execution: &Execution) -> bool {
@@ -31,9 +41,9 @@ pub(super) fn is_overrun(execution: &Execution) -> bool {
     execution.budget.lineage.bytes() > share(execution) * 3 / 2
 }
 
-/// The other half of the spool is for what must be here.
+/// The other half of the spool, and of its disk, is for what must be here.
 pub(super) fn has_room(execution: &Execution) -> bool {
-    !execution.streams.is_half_full()
+    !execution.streams.is_half_full() && !execution.streams.has_half_of_disk()
 }
 
 /// For one `each`.
@@ -53,7 +63,7 @@ impl<'a> Homing<'a> {
         let excess = match execution.streams.is_shelf_crowded() {
             _ if !has_room(execution) => return,
             true => u64::MAX,
-            false => execution.budget.lineage.bytes().saturating_sub(share(execution) / 2),
+            false => excess(execution),
         };
         if let Some(lineage) = lineage_of(&mut execution.nodes[self.id]) {
             lineage.bring_home(excess, &mut execution.streams);
