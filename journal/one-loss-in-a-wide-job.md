@@ -29,7 +29,7 @@ acknowledged. The log's sink then differed at item 704, found no barrier, and we
 
 ## Lineage
 
-**Each chunk that a reader may ask for is on this engine, is acknowledged, or has a record.** From half of the lineage's share on, the oldest items' chunks are
+**Each chunk that a reader may ask for is on this engine, is acknowledged, or has a record.** From half of the lineage's share on, or [later](bugs/many-builds-come-home.md), the oldest items' chunks are
 fetched, and at the full share the join waits. Paging the records would only have moved the cliff, since going back puts every later one in memory.
 
 That alone changed nothing: 1,253 of 1,300 builds ran again at 64 MiB. A lost chunk took its whole page of the spool, and a page of references spans hundreds of items.
