@@ -211,6 +211,8 @@ impl<'a> Keeper<'a> {
                 Need::None => {}
                 Need::Unread { port, offset } if is_full && may_remake => {
                     execution.streams.ask_again_from(node.outs[port], offset);
+                    // A hole would be joined again as one, and be in the way as before.
+                    Keeper::of(execution, id).want_where(|_| true);
                     break;
                 }
                 Need::Unread { .. } | Need::Read if is_full => {}
