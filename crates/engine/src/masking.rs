@@ -36,6 +36,7 @@ pub fn with_earlier_secrets(
     }
     secrets.extend((0..).zip(earlier).map(|(number, value)| (format!("earlier:{number}").into(), value.into())));
     crate::outward::hide(&secrets);
+    store.set_mask(crate::outward::text);
     Ok(secrets)
 }
 

@@ -33,8 +33,7 @@ const REMARKS: [(Remark, &[u8]); 4] = [
     (Remark::Graft, b"offshoot: graft"),
     (Remark::Shortcut, b"offshoot: shortcut"),
 ];
-/// How the comment of a global header starts that has the inode number, the time of birth and the absolute path of
-/// something given.
+/// How the comment of a global header starts that has the [marks](crate::sameness) and the absolute path of something given.
 const GIVEN_COMMENT: &str = "offshoot: given ";
 /// The pax attributes that are applied, and then those that mean nothing in a run's folder.
 const KNOWN_ATTRIBUTES: [&str; 17] = [
@@ -311,7 +310,7 @@ fn append_attributes(
 
 /// The library makes only an entry's own pax header, which differs in nothing but its type.
 fn append_given(archive: &mut tar::Builder<impl Write>, path: &Path) -> io::Result<()> {
-    let start = format!("{GIVEN_COMMENT}{} ", inode_and_birth(path)?.join(" "));
+    let start = format!("{GIVEN_COMMENT}{} ", crate::sameness::marks(path)?);
     let mut own = tar::Builder::new(Vec::new());
     own.append_pax_extensions([("comment", &[start.as_bytes(), path_bytes(path)].concat()[..])])?;
     let (header, content) = own.get_ref().split_at(size_of::<tar::Header>());
@@ -321,20 +320,12 @@ fn append_given(archive: &mut tar::Builder<impl Write>, path: &Path) -> io::Resu
     archive.append(&header, content.take(header.size()?))
 }
 
-/// The number alone is alike at the top of every file system of a kind. The birth is empty where the system doesn't tell it.
-fn inode_and_birth(path: &Path) -> io::Result<[String; 2]> {
-    let file = path.metadata()?;
-    let birth = file.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
-    Ok([file_identity(&file).inode.to_string(), birth.map(|it| it.as_nanos().to_string()).unwrap_or_default()])
-}
-
 /// The path that a global comment names, unless this machine has the very same thing there.
 fn foreign_path_in(comment: &[u8]) -> Option<PathBuf> {
-    let mut words = comment.strip_prefix(GIVEN_COMMENT.as_bytes())?.splitn(3, |&byte| byte == b' ');
-    let (theirs, path) = ([words.next()?, words.next()?], offshoot_os::path_from_bytes(words.next()?));
-    let agrees = |(own, theirs): (&String, &[u8])| own.is_empty() || theirs.is_empty() || own.as_bytes() == theirs;
-    let is_same = || inode_and_birth(&path).is_ok_and(|own| own.iter().zip(theirs).all(agrees));
-    (path.is_absolute() && !path_bytes(&path).contains(&0) && !is_same()).then_some(path)
+    let mut words = comment.strip_prefix(GIVEN_COMMENT.as_bytes())?.splitn(2, |&byte| byte == b' ');
+    let (marks, path) = (String::from_utf8_lossy(words.next()?), offshoot_os::path_from_bytes(words.next()?));
+    (path.is_absolute() && !path_bytes(&path).contains(&0) && !crate::sameness::has_marks(&path, &marks))
+        .then_some(path)
 }
 
 /// Empty if it has none.

@@ -31,6 +31,7 @@ mod reuse;
 mod room;
 mod root;
 mod runs;
+mod sameness;
 mod sign_in;
 mod splitting;
 mod start;

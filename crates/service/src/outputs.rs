@@ -122,7 +122,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     // Whether each output is finished, by its real path.
     let mut outputs = HashMap::<PathBuf, bool>::new();
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {
-        let is_local = !Location::is_object(output.path.as_bytes());
+        let is_local = !Location::is_object(offshoot_os::path_bytes(&output.place));
         let path = moved(&record.working_directory.join(&output.place));
         let path = match path.canonicalize() {
             Err(error)

@@ -91,7 +91,12 @@ pub fn commit(root: &SinkRoot, record: &[u8], acks: &[&[u8]], is_salvage: bool) 
     if states.iter().any(|state| state.kind == Kind::Uploads) {
         root.journal.append(&Entry::Completing)?;
     }
-    root.journal.sync()?;
+    let shows = |state: &&SinkState| match state.kind {
+        Kind::Stored | Kind::Stdout => false,
+        Kind::File => state.complete,
+        _ => true,
+    };
+    if states.iter().any(shows) { offshoot_state::seal::sync_before_showing(root) } else { root.journal.sync() }?;
     publish(root, batch)
 }
 

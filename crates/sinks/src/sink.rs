@@ -336,6 +336,11 @@ impl Sink {
         let made = self.destination.insert(made);
         if self.staging.as_ref().is_none_or(|known| self.acknowledged.is_first() && known != made.staging()) {
             let (state, staging) = (self.acknowledged.first(), path_bytes(made.staging()).to_vec());
+            for path in [&state.path[..], &staging] {
+                if let Some(shown) = &root.confidential.masked(path) {
+                    root.journal.append(&Entry::Masked { path, shown })?;
+                }
+            }
             root.journal.append(&Entry::Opened { state, staging })?;
             self.staging = Some(made.staging().to_owned());
         }

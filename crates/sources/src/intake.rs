@@ -27,7 +27,9 @@ type Input = Box<dyn Read + Send>;
 /// A frame is one of these, and then any data.
 const BEGIN: u8 = 0;
 const MORE: u8 = 1;
+/// That of a pipe, whose writer may have been killed.
 const END: u8 = 2;
+const SURE_END: u8 = 3;
 
 const FRAME_BYTES_MAX: usize = 256 << 10;
 /// How far it reads beyond the furthest reader. One sync covers up to this much.
@@ -37,9 +39,22 @@ const WAIT_MAX: Duration = Duration::from_millis(200);
 /// A signal to a whole pipeline ends its producer too. This is how long after the pipe's end that signal may be heard.
 const SIGNAL_DELAY_MAX: Duration = Duration::from_millis(250);
 const PIPE_REFUSED: &str = "`stdin` had ended when the run stopped, and `resume` was given a pipe, which may never end. \
-    To go on with the saved input, give it none, as with `< /dev/null`. To compare the two first, give it `--compare-stdin`";
+    To go on with the saved input, give it `--saved-stdin`. To compare the two first, give it `--compare-stdin`";
+const END_IN_DOUBT: &str = "`stdin` had ended when the run stopped, but so does a pipe whose writer is killed. If the \
+    run had all of its input, say so with `--saved-stdin`. If not, start a new run";
 const WAITING: &str = "waiting for standard input, to compare it with the input that the run has saved. To go on with \
-    the saved input alone, give `resume` none, as with `< /dev/null`";
+    the saved input alone, give `resume` `--saved-stdin`";
+
+/// What the user has told `resume` of the run's input.
+#[derive(Clone, Copy, Default)]
+pub struct InputAnswers {
+    /// It is empty, and wasn't forgotten.
+    pub is_empty: bool,
+    /// If it had ended, all of it has been saved.
+    pub is_saved: bool,
+    /// If it had ended, a pipe is worth waiting for.
+    pub compares_pipe: bool,
+}
 
 #[derive(Default)]
 pub struct Intake {
@@ -73,10 +88,6 @@ impl Intake {
 
     pub fn read_from(&self, input: Box<dyn Read + Send>) {
         self.state.lock().input = Some(input);
-    }
-
-    pub fn accept_empty(&self) {
-        self.state.lock().is_said_to_be_empty = true;
     }
 
     pub fn note_signal(&self) {
@@ -121,7 +132,7 @@ impl Intake {
         root.folder.quota.note_stdin();
         let (log, last_tag) = state.opened.take().map_or_else(|| open(root), Ok)?;
         let has_begun = last_tag.is_some() || log.input_bytes() > 0;
-        if last_tag != Some(END) {
+        if !matches!(last_tag, Some(END | SURE_END)) {
             let copier = self.copier(root, &log, state.input.take(), false);
             // `resume` with no input mustn't pass for an input that was empty.
             let (intake, needs_input) = (self.clone(), root.incarnation > 1 && !state.is_said_to_be_empty);
@@ -132,26 +143,35 @@ impl Intake {
     }
 
     fn copier(self: &Arc<Self>, root: &Root, log: &Arc<Tape>, input: Option<Input>, had_ended: bool) -> Copier {
+        let end = if input.is_none() && offshoot_os::is_stdin_piped() { END } else { SURE_END };
         let input = input.unwrap_or_else(|| Box::new(offshoot_os::Patient(io::stdin())));
         let (folder, journal) = (root.folder.clone(), root.journal.clone());
-        Copier { intake: self.clone(), log: log.clone(), folder, journal, input, hasher: Hasher::new(), had_ended }
+        Copier { intake: self.clone(), log: log.clone(), folder, journal, input, end, hasher: Hasher::new(), had_ended }
     }
 
-    /// Fails if an earlier root saved an input to its end, and this one is given another. Only an input's end says that
-    /// there is none, so it waits for that while `may_wait` agrees. A silent pipe looks like a slow one, so it refuses
-    /// any unless it `compares_pipe`.
+    /// Fails if an earlier root saved an input to its end, and this one is given another, or no word that a pipe's was
+    /// whole. Only an input's end says that there is none, so it waits for that while `may_wait` agrees. A silent pipe
+    /// looks like a slow one, so it refuses any unasked.
     pub fn check_offer(
         self: &Arc<Self>,
         root: &Root,
-        compares_pipe: bool,
+        answers: InputAnswers,
         may_wait: impl Fn() -> Result<bool>,
     ) -> Result<()> {
-        if io::stdin().is_terminal() || !Tape::exists(&root.folder)? {
+        self.state.lock().is_said_to_be_empty = answers.is_empty;
+        if answers.is_saved || !Tape::exists(&root.folder)? {
             return Ok(());
         }
-        let (log, Some(END)) = self.state.lock().opened.insert(open(root)?).clone() else { return Ok(()) };
-        if !compares_pipe && self.state.lock().input.is_none() && offshoot_os::is_stdin_piped() {
-            return if may_wait()? { fail(PIPE_REFUSED.to_owned()) } else { Ok(()) };
+        let (log, Some(end @ (END | SURE_END))) = self.state.lock().opened.insert(open(root)?).clone() else {
+            return Ok(());
+        };
+        let is_whole = end == SURE_END || answers.is_empty && log.input_bytes() == 0;
+        let refuse = |why: &str| if may_wait()? { fail(why.to_owned()) } else { Ok(()) };
+        let without_input = || if is_whole { Ok(()) } else { refuse(END_IN_DOUBT) };
+        if io::stdin().is_terminal() {
+            return without_input();
+        } else if !answers.compares_pipe && self.state.lock().input.is_none() && offshoot_os::is_stdin_piped() {
+            return refuse(PIPE_REFUSED);
         }
         let (copier, (judge, verdict)) =
             (self.copier(root, &log, self.state.lock().input.take(), true), mpsc::channel());
@@ -160,7 +180,7 @@ impl Intake {
         let mut notice = Some(OutputEvent::Notice(WAITING.into()));
         while may_wait()? {
             match verdict.recv_timeout(WAIT_MAX) {
-                Ok(verdict) => return verdict,
+                Ok(has_input) => return if has_input? { Ok(()) } else { without_input() },
                 Err(_) => notice.take().into_iter().for_each(&*root.observer),
             }
         }
@@ -185,7 +205,11 @@ impl Intake {
         }
         let mut frame = Bytes::from(log.read(offset)?);
         let next = offset + (frames::HEADER_BYTES + frame.len()) as u64;
-        Ok(if frame.get_u8() == END && next == log.len() { Arrival::End } else { Arrival::Data(frame, next) })
+        Ok(if matches!(frame.get_u8(), END | SURE_END) && next == log.len() {
+            Arrival::End
+        } else {
+            Arrival::Data(frame, next)
+        })
     }
 }
 
@@ -199,6 +223,8 @@ struct Copier {
     folder: Arc<Folder>,
     journal: Arc<Journal>,
     input: Input,
+    /// The tag for its end.
+    end: u8,
     /// Of all the input so far.
     hasher: Hasher,
     /// Whether the log has the input's end, so that it only compares.
@@ -239,7 +265,8 @@ impl Copier {
             let is_wanted = || self.intake.state.lock().fault.clone().map_or(Ok(()), Err);
             self.folder.quota.wait_for_room(Writing::Stdin, || "`stdin`".into(), is_wanted)?;
             self.folder.quota.add((frames::HEADER_BYTES + 1 + length) as u64);
-            self.log.append(if length == 0 { &[END] } else { &frame[..=length] }, || digest(&self.hasher))?;
+            frame[0] = if length == 0 { self.end } else { MORE };
+            self.log.append(&frame[..=length], || digest(&self.hasher))?;
             self.hasher.update(&frame[1..=length]);
             // A reader that has just found nothing is waiting by the time that this lock is free.
             drop(self.intake.state.lock());
@@ -250,16 +277,17 @@ impl Copier {
         }
     }
 
-    fn compare_whole(mut self) -> Result<()> {
+    /// Says whether there was anything to compare.
+    fn compare_whole(mut self) -> Result<bool> {
         let mut byte = [0];
         if self.input.read_exact(&mut byte).is_err() {
-            return Ok(());
+            return Ok(false);
         }
         self.input = Box::new(Read::chain(io::Cursor::new(byte), self.input));
         let length = self.skip_saved()?;
         match self.input.read_exact(&mut byte) {
             Ok(()) => self.not_repeated(&format!("goes on after {length} bytes")),
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(true),
             Err(error) => Err(error).cant("read", Path::new("stdin")),
         }
     }
@@ -305,7 +333,7 @@ impl Copier {
         }
     }
 
-    fn not_repeated(&self, problem: &str) -> Result<()> {
+    fn not_repeated<T>(&self, problem: &str) -> Result<T> {
         fail(match self.had_ended {
             false => format!(
                 "`stdin` hadn't ended when the run stopped, so `resume` needs the same input again, from its start. \
@@ -313,7 +341,7 @@ impl Copier {
             ),
             true => format!(
                 "`stdin` had ended when the run stopped, but what `resume` was given {problem}. If what fed the run was \
-                 cut off, start a new run. To go on with the saved input, give `resume` none"
+                 cut off, start a new run. To go on with the saved input, give `resume` `--saved-stdin`"
             ),
         })
     }

@@ -96,6 +96,14 @@ impl Enclosure {
         own.check_not_foreign(given).and_then(|()| own.resolve(&own.folder, given)).map_err(Fault::Trouble)
     }
 
+    /// The same for the `target` that a `file` names, which counts as a link if it was uploaded.
+    pub fn check_pointer(root: &Root, file: &Path, target: &Path) -> Result<()> {
+        let Some(own) = Self::of(root)? else { return Ok(()) };
+        let from = file.parent().and_then(|it| it.canonicalize().ok()).filter(|it| it.starts_with(&own.folder));
+        let (Some(from), Some(name)) = (from, file.file_name()) else { return Ok(()) };
+        own.resolve_link(&from, target, Some(&from.join(name))).map_err(Fault::Trouble)
+    }
+
     /// The same for a glob whose fixed folders, as the program gave them, are above an upload's absolute path.
     pub fn check_glob(root: &Root, base: &Path, glob: &Glob) -> Result<()> {
         let Some(own) = Self::of(root)?.filter(|_| base.is_absolute()) else { return Ok(()) };
@@ -105,7 +113,15 @@ impl Enclosure {
     }
 
     fn check_not_foreign(&self, given: &Path) -> Result<(), String> {
-        let is_foreign = given.ancestors().any(|above| self.remark_on(above) == Some(Remark::Foreign));
+        let mut at = PathBuf::new();
+        let is_foreign = given.components().any(|part| {
+            if part == Component::ParentDir {
+                _ = at.pop()
+            } else {
+                at.push(part)
+            }
+            self.remark_on(&at) == Some(Remark::Foreign)
+        });
         match is_foreign && !given.starts_with(&self.folder) {
             true => Err(format!(
                 "`{}` is the submitter's path, and means another file at the service. Name an upload by a relative path",
@@ -116,8 +132,12 @@ impl Enclosure {
     }
 
     fn resolve(&self, from: &Path, path: &Path) -> Result<(), String> {
+        self.resolve_link(from, path, None)
+    }
+
+    fn resolve_link(&self, from: &Path, path: &Path, link: Option<&Path>) -> Result<(), String> {
         let mut resolver = Resolver { enclosure: self, at: from.into(), links: 0, left_by: None };
-        resolver.follow(path, None)?;
+        resolver.follow(path, link)?;
         let Resolver { at, left_by, .. } = resolver;
         let is_allowed = confinement::current().is_some() && confinement::check_path(&at).is_ok();
         let is_open = !at.starts_with(&self.folder) && (is_shared(&at) || is_allowed);

@@ -66,6 +66,8 @@ pub struct Root {
     pub unsynced: Mutex<Syncs>,
     /// `None` also once the state is known to be a copy.
     pub seal: Arc<Mutex<Option<Seal>>>,
+    /// Set if each commit that shows an output replaces the seal.
+    pub seals_outputs: OnceLock<()>,
     /// By their places.
     pub secrets: OnceLock<BTreeMap<Bytes, Bytes>>,
     pub confidential: crate::confidential::Confidential,
@@ -107,6 +109,7 @@ impl Root {
             folder,
             unsynced: Mutex::default(),
             seal: Arc::default(),
+            seals_outputs: OnceLock::new(),
             secrets: OnceLock::new(),
             confidential: Default::default(),
         }

@@ -1,8 +1,8 @@
 //! Tells a run's own state from a copy of it, which may be older than the last `once` command that the run started, than
-//! the successor of a frozen command, or than the last bytes that it printed to a pipe.
+//! the successor of a frozen command, or than the last output that it showed or printed to a pipe.
 //!
 //! The state holds an empty file, its *seal*, and the journal says when and where that was made. No copy can keep those.
-//! Each start of a `once` command, and of a spell of printing, makes a new seal and removes the last, so a restore over the
+//! Each of those events makes a new seal and removes the last, so a restore over the
 //! state itself shows too. A state without a matching seal is a copy. One in object storage is sealed only if its run has a use
 //! for that, since it takes three requests.
 
@@ -113,6 +113,15 @@ pub fn begin(root: &Root) -> Result<()> {
     let seal = Seal::of(&root.folder, number, None)?;
     *root.seal.lock() = Some(seal);
     root.journal.append(&Entry::Sealed(seal))
+}
+
+/// Makes the journal durable, for a commit that is about to show an output. Any new seal shares that sync.
+pub fn sync_before_showing(root: &Root) -> Result<()> {
+    let mut seal = root.seal.lock();
+    match root.seals_outputs.get().is_some() && seal.is_some_and(|seal| !seal.is_broken()) {
+        true => Sealer::new(root).replace(&mut seal),
+        false => root.journal.sync(),
+    }
 }
 
 pub fn is_a_copy(root: &Root) -> Result<bool> {

@@ -72,7 +72,7 @@ impl BackedUpOutputs {
         let (mut rolling, mut tops) = (HashSet::new(), HashMap::new());
         let sparing = status::OutputStatus::sparing_places(copy.path())?;
         for output in status::outputs(copy.path())?.into_iter().filter(|output| !output.is_stdout) {
-            let is_local = !Location::is_object(output.path.as_bytes());
+            let is_local = !Location::is_object(offshoot_os::path_bytes(&output.place));
             let Some(name) = real_name(&all, &output.place, LINKS_MAX).filter(|_| is_local) else {
                 elsewhere += usize::from(output.complete);
                 continue;

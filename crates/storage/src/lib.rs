@@ -27,6 +27,7 @@ pub use offshoot_sinks::own_stdout::{
 };
 pub use offshoot_sinks::piped::{PipeReader, hand_pipe_over};
 pub use offshoot_sources::git::remote as git;
+pub use offshoot_sources::intake::InputAnswers;
 pub use offshoot_state::enclosure::Remark;
 pub use offshoot_state::error::Error;
 pub use offshoot_state::error::fault_behind;

@@ -51,9 +51,14 @@ impl Store {
         self.root().iter().for_each(|root| root.misses.note_sink(place));
     }
 
-    /// For a resumed run: an empty input is what the run was given, and not one that was forgotten.
-    pub fn accept_empty_input(&self) {
-        self.stdin.accept_empty();
+    /// From now on, a copy of the state that is older than a shown output can't pass for the state itself.
+    pub fn outdate_copies_with_each_output(&self) {
+        _ = self.root().map(|root| root.seals_outputs.set(()));
+    }
+
+    /// For the names of outputs, as `status` shows them.
+    pub fn set_mask(&self, mask: fn(String) -> String) {
+        _ = self.root().map(|root| root.confidential.mask.set(mask));
     }
 
     /// `folder` is to hold an upload.

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputStatus {
-    /// As the program gave it.
+    /// As the program gave it, with any secret masked.
     pub path: String,
     /// The same, exactly.
     pub place: PathBuf,
@@ -35,7 +35,7 @@ pub struct OutputStatus {
     pub rolls: bool,
     /// A file may have that name too.
     pub is_stdout: bool,
-    /// Where an unfinished output's bytes are.
+    /// Where an unfinished output's bytes are, with any secret masked.
     pub staging: Option<PathBuf>,
 }
 
@@ -192,11 +192,11 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
     if Location::is_object(path_bytes(dir)) {
         return outputs(Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
     }
-    let mut outputs = Vec::new();
-    let (header, summary) = journal::read(dir, |entry| {
-        if let Entry::Settled(state) = entry {
-            outputs.extend(describe(state, state, None));
-        }
+    let (mut outputs, mut masked) = (Vec::new(), HashMap::new());
+    let (header, summary) = journal::read(dir, |entry| match entry {
+        Entry::Settled(state) => outputs.extend(describe(state, state, None)),
+        Entry::Masked { path, shown } => _ = masked.insert(path_from_bytes(path), shown.to_string()),
+        _ => {}
     })?;
     let base = path_from_bytes(&header.base);
     // Until the store has completed its uploads, the last commit may be revoked. An earlier release may have reported it.
@@ -212,7 +212,11 @@ pub fn outputs(dir: &Path) -> Result<Vec<OutputStatus>, Error> {
         };
         outputs.extend(describe(&state, &sink.acknowledged, staging.filter(|_| !state.complete)));
     }
-    outputs.sort_by(|a, b| a.path.cmp(&b.path));
+    for OutputStatus { path, place, staging, .. } in &mut outputs {
+        masked.get(place).inspect(|shown| path.clone_from(shown));
+        *staging = staging.take().map(|staging| masked.get(&staging).map_or(staging, PathBuf::from));
+    }
+    outputs.sort_by(|a, b| (&a.path, &a.place).cmp(&(&b.path, &b.place)));
     outputs.dedup();
     Ok(outputs)
 }

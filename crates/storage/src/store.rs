@@ -154,9 +154,13 @@ impl Store {
 
     /// For a resumed run: fails if its saved `stdin()` had ended, and this process is given another input. It waits
     /// for that input, for as long as `may_wait` agrees.
-    pub fn check_input(&self, compares_pipe: bool, may_wait: impl Fn() -> Result<bool, Fault>) -> Result<(), Fault> {
+    pub fn check_input(
+        &self,
+        answers: crate::InputAnswers,
+        may_wait: impl Fn() -> Result<bool, Fault>,
+    ) -> Result<(), Fault> {
         let root = self.root()?;
-        self.stdin.check_offer(root, compares_pipe, may_wait)
+        self.stdin.check_offer(root, answers, may_wait)
     }
 
     /// The process has been signalled to stop. Whatever feeds `stdin()` may have been too, so its end no longer counts.

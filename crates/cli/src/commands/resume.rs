@@ -43,6 +43,9 @@ pub struct Answers {
     /// The run's `stdin()` is empty. `resume` asks for it, since that looks like a forgotten input
     #[arg(long)]
     empty_stdin: bool,
+    /// The pipe that fed the run's `stdin()` had ended because all had come. `resume` asks for it, since a killed writer ends a pipe too
+    #[arg(long, conflicts_with = "compare_stdin")]
+    saved_stdin: bool,
     /// If the run's `stdin()` had ended, wait for the end of the pipe that `resume` is given, and compare the two
     #[arg(long)]
     compare_stdin: bool,
@@ -113,7 +116,7 @@ fn stored_events_path(state: &Path) -> Option<PathBuf> {
 pub fn resume(
     state: &Path,
     given: GivenOptions,
-    Answers { again, stdout_offset, empty_stdin, compare_stdin, returned }: Answers,
+    Answers { again, stdout_offset, empty_stdin, saved_stdin, compare_stdin, returned }: Answers,
     briefing: Option<Briefing>,
     ended: Option<Outcome>,
     treatments: Treatments<'_>,
@@ -127,8 +130,8 @@ pub fn resume(
         Successor::new(state, returned.time_left().or(given.parse()?.timeout), compile)?;
     successor.returns_after = returned.returns_after;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
-    successor.accepts_empty_input = empty_stdin;
-    successor.compares_pipe = compare_stdin;
+    let is_empty = empty_stdin || briefing.is_some();
+    successor.input = offshoot_storage::InputAnswers { is_empty, is_saved: saved_stdin, compares_pipe: compare_stdin };
     // Another root may have ended just before this one had the lock.
     let succeeded = success(state, briefing.is_some());
     if let Some(cancelled) = ended.clone().filter(|_| briefing.is_none() && !offshoot_run::is_interrupted(state)) {

@@ -117,7 +117,9 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
         )));
     }
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
-    let mut root = Root::create(state, &prepared.record, &prepared.program, prepared.term(), prepared.options.timeout)?;
+    let needs_seal = offshoot_run::has_effects(&prepared.program)
+        || offshoot_run::may_mix_attempts(&prepared.program, &treatments.detached());
+    let mut root = Root::create(state, &prepared.record, needs_seal, prepared.term(), prepared.options.timeout)?;
     let own_directory = prepared.briefing.as_ref().and_then(|briefing| briefing.own_directory.as_ref());
     if own_directory.is_some_and(|(_, here)| *here == prepared.record.working_directory) {
         let noted = root.store().note_uploaded_base();

@@ -97,6 +97,9 @@ impl Live {
         }
         settings.root_seed = offshoot_os::random_id();
         let has_effects = has_effects(&program);
+        if offshoot_run::may_mix_attempts(&program, &registry) {
+            root.store.outdate_copies_with_each_output();
+        }
         let was_sealed = root.store.has_seal().map_err(Error::of_fault)?;
         if has_effects
             || was_sealed

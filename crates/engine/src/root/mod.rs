@@ -213,9 +213,7 @@ pub struct Successor {
     must_announce: bool,
     _downloads: KeptDownloads,
     pub pipe_reader: offshoot_storage::PipeReader,
-    pub accepts_empty_input: bool,
-    /// As `resume --compare-stdin`.
-    pub compares_pipe: bool,
+    pub input: offshoot_storage::InputAnswers,
     /// The incarnation that has asked for this root by [`Finish::Return`]. It replaces no later one.
     pub returns_after: Option<u32>,
 }
@@ -243,8 +241,7 @@ impl Successor {
                 must_announce: record.announces_take_overs,
                 _downloads,
                 pipe_reader: Default::default(),
-                accepts_empty_input: false,
-                compares_pipe: false,
+                input: Default::default(),
                 returns_after: None,
             },
             record,
@@ -316,9 +313,11 @@ impl Successor {
             false => Ok(!reception.is_cancelled()),
         };
         let opened = opened.and_then(|(store, _)| {
-            if !only_ends && success.is_none() {
-                store.check_input(self.compares_pipe, may_wait).map_err(offshoot_storage::Error::Run)?;
-            }
+            let input = offshoot_storage::InputAnswers {
+                is_saved: self.input.is_saved || only_ends || success.is_some(),
+                ..self.input
+            };
+            store.check_input(input, may_wait).map_err(offshoot_storage::Error::Run)?;
             Ok(store)
         });
         let store = opened.map_err(|error| match error {
@@ -334,9 +333,6 @@ impl Successor {
             conclusion::replace_records(&store, &state, &folder::local(&state), &success);
             offshoot_run::success::note(&state, &run_id, Some(store.incarnation()), &success).map_err(Error::of)?;
             return Err(success.into());
-        }
-        if self.accepts_empty_input {
-            store.accept_empty_input();
         }
         // The first note may have expired while this process stood still.
         announce().map_err(Error::of)?;
@@ -369,7 +365,7 @@ impl Root {
     pub fn create(
         state: &Path,
         record: &Record,
-        program: &Program,
+        needs_seal: bool,
         term: Option<&Term>,
         timeout: Option<Duration>,
     ) -> Result<Self, Refused> {
@@ -382,7 +378,7 @@ impl Root {
                 let create = || {
                     let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()))?;
                     // A later root would take a state that was saved without its seal for a copy.
-                    if store.can_be_taken_over() && live::has_effects(program) {
+                    if store.can_be_taken_over() && needs_seal {
                         store.seal()?;
                     }
                     store.begin_saving().map(|()| store)

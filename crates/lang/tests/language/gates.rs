@@ -51,6 +51,11 @@ fn a_check_that_could_fail_after_the_start_is_refused() {
         r#"let t = try { exec(["build"], keep: ["*"]).files | each(f => ship()) }; if t.ok {}"#,
         r#"let t = try { ship(after: [unchecked() | parse_json<Int>() | first()]) }; if t.ok {}"#,
         r#"let t = exec(["test"]); ship(after: [matrix(a: [1], b: words(name ?? "")) | each(i => t.status) | count()])"#,
+        // A caught failure doesn't wait for the rest of what its `try` reads.
+        r#"let b = build(); let t = try { concat(build(), b) }; if t.ok {}; exec(["ship"], files: t.value | file("a"), once: true)"#,
+        r#"let b = build(); let t = try { b | exec(["test"]) }; if !t.ok { ship() }"#,
+        r#"let b = build(); let t = try { b | gunzip() | count() }; if t.ok || n > 0 { ship() }"#,
+        r#"let b = build(); let t = try { if n > 0 { fail("no") } else { b | count() }; b | count() }; ship(after: [t.failures])"#,
         r#"shift(false, false, false, true, 2)"#,
         // `beside` excuses no other call, and nothing that follows what it names.
         r#"let lint = exec(["lint"]); let first = ship(beside: [lint]); ship(after: [first])"#,
@@ -77,6 +82,11 @@ fn a_check_before_it_behind_it_or_beside_it_is_accepted() {
         r#"ship(after: [unchecked() | parse_json<Int>() | skip(1) | first()])"#,
         r#"ship(after: [range(9) | each(i => exec(["probe"]).status, stop_early: true) | first()])"#,
         r#"let t = try { exec(["test"]) }; ship(after: [(n > 0 || fail("no")) && (t.ok || fail("red"))])"#,
+        r#"let b = build(); let t = try { b | exec(["test"]) }; if t.ok { ship() }"#,
+        r#"let b = build(); let t = try { b | exec(["test"]) }; if n > 0 && t.ok { ship() }"#,
+        r#"let b = build(); let t = try { b | exec(["test"]) }; if !t.ok || n > 0 {} else { ship() }"#,
+        r#"let b = build(); let t = try { b | exec(["test"]) }; ship(after: [t.ok || fail("red")])"#,
+        r#"let b = exec(["build"], keep: ["*"]); let t = try { exec(["test"], files: b.files) }; ship(after: [t.failures])"#,
         r#"let eu = ship(); ship(beside: [eu])"#,
         r#"let done = exec(["ship"], once: true); exec(["lint"], beside: [done])"#,
         r#"let text = unchecked() | text(); let score = to_int(text); ship(beside: [score])"#,

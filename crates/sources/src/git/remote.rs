@@ -75,6 +75,19 @@ pub struct Remote {
     pinned_addresses: Option<String>,
 }
 
+/// The `.git` of a linked work tree or of a submodule is a file that names the repository, which no key would compare.
+fn check_uploaded_work_tree(root: &Root, place: &Path) -> Result<()> {
+    let file = if place.ends_with(".git") { place.into() } else { place.join(".git") };
+    let Some(Ok(text)) = file.is_file().then(|| std::fs::read_to_string(&file)) else { return Ok(()) };
+    let Some(target) = text.trim_end().strip_prefix("gitdir: ") else { return Ok(()) };
+    offshoot_state::enclosure::Enclosure::check_pointer(root, &file, target.as_ref()).map_err(|_| {
+        Fault::Trouble(format!(
+            "`read_git` was given an uploaded work tree whose repository, `{target}`, is outside the upload. Upload a \
+             clone, or name the repository by its own address"
+        ))
+    })
+}
+
 /// As git decides. One letter before a colon is a drive on Windows.
 fn is_path(address: &str) -> bool {
     address.split_once(':').is_none_or(|(start, _)| start.contains(['/', '\\']) || cfg!(windows) && start.len() == 1)
@@ -136,7 +149,11 @@ impl Remote {
     pub(super) fn named(root: &Root, address: &str, login: Option<Login>) -> Result<Self> {
         let remote = match address.trim() {
             "" => return fail("`read_git` needs the address of a repository"),
-            path if is_path(path) => Self::at(&root.locate_for_reading(path.as_bytes())?.to_string_lossy())?,
+            path if is_path(path) => {
+                let place = root.locate_for_reading(path.as_bytes())?;
+                check_uploaded_work_tree(root, &place)?;
+                Self::at(&place.to_string_lossy())?
+            }
             url => Self::at(url)?,
         };
         if login.is_some() && remote.origin.is_none() {

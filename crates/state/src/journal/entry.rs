@@ -124,6 +124,11 @@ pub enum Entry<'a> {
     },
     /// How the engine says that `main` has ended. It replaces any earlier one, and no commit can take it back.
     Ending(Option<Vec<u8>>),
+    /// The path of an output, or of its staged bytes, holds a secret. Kept in the ledger.
+    Masked {
+        path: &'a [u8],
+        shown: &'a str,
+    },
 }
 
 impl Entry<'_> {
@@ -150,6 +155,7 @@ impl Entry<'_> {
                 | Self::Replaced { .. }
                 | Self::Relinked { .. }
                 | Self::Way { .. }
+                | Self::Masked { .. }
         )
     }
 }
@@ -251,6 +257,7 @@ impl Summary {
             | Entry::Source { .. }
             | Entry::Listed { .. }
             | Entry::Way { .. }
+            | Entry::Masked { .. }
             | Entry::Folders(_) => {}
             Entry::WrittenSince(_) | Entry::BackedUp(_) | Entry::Missed(_) | Entry::Added(_) | Entry::Snapshot(_) => {}
             Entry::Glob(_) | Entry::GlobBase { .. } | Entry::Uploaded(_) | Entry::Relinked { .. } => {}

@@ -4,6 +4,7 @@
 //! It follows connections through every call, and knows nothing of how they were written. It adds no wait. Where it can't
 //! show an order it finds none, so a gap here, or in what `after` waits for, costs a refusal and never a deployment.
 
+mod catches;
 mod checks;
 mod facts;
 mod reading;

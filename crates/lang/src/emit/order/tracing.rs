@@ -1,5 +1,6 @@
 //! Walks a program through every call, and lists its checks and `once` commands with what comes before each.
 
+use super::catches::Catches;
 use super::facts::{Facts, Set};
 use super::reading::{Had, Readers, had_before_giving, has_items};
 use super::{Checks, Gate, Gates, WORK_MAX};
@@ -9,13 +10,13 @@ use crate::emit::{Owner, Symbol, walk};
 use offshoot_graph::{
     BinaryOp, Command, CommandOption, CommandOutput, Expr, Function, GraphId, Node, Op, OptionKind, Value,
 };
-use offshoot_treatment::Hidden;
+use offshoot_treatment::{Fails, Hidden};
 use std::collections::HashMap;
 
 const DEPTH_MAX: usize = 200;
 
 /// Equal values have equal numbers, and a negation differs in the last bit.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Identity(u32);
 
 impl Identity {
@@ -57,6 +58,7 @@ struct Tracer<'a> {
     /// Those of commands. The compiler takes each step's out of such a list.
     statuses: Vec<Identity>,
     recursive: HashMap<GraphId, bool>,
+    catches: Catches,
     last_identity: u32,
     work: usize,
 }
@@ -70,6 +72,7 @@ pub fn steps_of(wiring: &Wiring, checks: Checks, gates: &Gates, main: GraphId) -
         gates,
         statuses: Vec::new(),
         recursive: HashMap::new(),
+        catches: Catches::default(),
         readers,
         steps,
         around,
@@ -110,7 +113,19 @@ impl Tracer<'_> {
             _ => {
                 let (mut shape, fresh) = (expr.clone(), self.fresh());
                 shape.children_mut().into_iter().for_each(|it| *it = Expr::Var(self.identity(it, bindings).0));
-                *self.identities.entry(format!("{shape:?}")).or_insert(fresh)
+                let parts = shape
+                    .children()
+                    .into_iter()
+                    .filter_map(|it| if let Expr::Var(it) = it { Some(Identity(*it)) } else { None });
+                let identity = *self.identities.entry(format!("{shape:?}")).or_insert(fresh);
+                match expr {
+                    Expr::Binary(BinaryOp::And, ..) => self.catches.note_implied(identity, parts),
+                    Expr::Binary(BinaryOp::Or, ..) => {
+                        self.catches.note_implied(identity.opposite(), parts.map(Identity::opposite))
+                    }
+                    _ => {}
+                }
+                identity
             }
         }
     }
@@ -191,6 +206,9 @@ impl Tracer<'_> {
             }
         }
         for (symbol, value) in &sketch.draft.values {
+            if value.can_reject() {
+                self.catches.note_risk(&start);
+            }
             start = if self.is_test(value, &bindings) { self.test(Some(*symbol), start, &[]) } else { start };
             let identity = self.identity(value, &bindings);
             bindings.insert(*symbol, (gathered(&bindings, walk::variables(value)), identity));
@@ -225,6 +243,9 @@ impl Tracer<'_> {
     fn node(&mut self, node: &Node, bindings: &Bindings, start: &Facts) -> Option<Vec<Known>> {
         let inputs = Vec::from_iter(node.inputs.iter().map(|&input| gathered(bindings, [input])));
         let mut start = gathered(bindings, awaited(node)).or(start);
+        if walk::expressions(&mut node.clone()).into_iter().any(|it| it.can_reject()) {
+            self.catches.note_risk(&start);
+        }
         if walk::expressions(&mut node.clone()).into_iter().any(|it| self.is_test(it, bindings)) {
             start = self.test(node.outputs.first().copied(), start, &inputs);
         }
@@ -233,13 +254,18 @@ impl Tracer<'_> {
         let outputs = match &node.op {
             Op::Value => return Some(vec![(start, self.identity(&node.args[0], bindings)); 2]),
             Op::Command(command) => self.command(node, command, start, &inputs),
+            Op::Builtin { .. } if let Some(list) = self.failures_in(node, bindings) => {
+                return Some(vec![(self.built_in(node, start, &inputs), list); 2]);
+            }
             Op::Builtin { .. } => vec![self.built_in(node, start, &inputs); node.outputs.len() + 1],
             Op::Each { body, is_linked, .. } => self.each(node, *body, *is_linked, bindings, start)?,
             Op::If { condition, then, otherwise } => {
                 return self.choice(node, condition, [*then, *otherwise], bindings, &start);
             }
+            Op::Scope { body, .. } if self.wiring.builder.owner(*body) == Owner::Try => {
+                return self.attempt(node, *body, bindings, start);
+            }
             Op::Scope { body, .. } => {
-                // The last output of a `try`, which its body lacks, ends with all that is inside.
                 let (mut outputs, _) = self.body(node, *body, bindings, start)?;
                 outputs.resize(node.outputs.len() + 1, outputs.last()?.clone());
                 return Some(outputs);
@@ -250,6 +276,29 @@ impl Tracer<'_> {
             self.statuses.push(outputs[CommandOutput::Status as usize].1);
         }
         Some(outputs)
+    }
+
+    /// A `try`. Its last output, which its body lacks, has the failures, and ends with all that is inside.
+    fn attempt(&mut self, node: &Node, body: GraphId, outer: &Bindings, start: Facts) -> Option<Vec<Known>> {
+        self.catches.enter();
+        let (mut outputs, own) = self.body(node, body, outer, start)?;
+        let (all, list) = outputs.last()?.clone();
+        outputs.push((all.clone(), list));
+        let Some(sure) = self.catches.leave().map(|it| it.or(&own)) else { return Some(outputs) };
+        for (facts, _) in &mut outputs {
+            (facts.begun, facts.ended) = (facts.begun.and(&sure), facts.ended.and(&sure));
+        }
+        let list_only = Bindings::from([(0, (Facts::default(), list))]);
+        let [length, is_empty] = [Function::Len, Function::IsEmpty].map(|it| Expr::Call(it, vec![Expr::Var(0)]));
+        let is_ok = Expr::Binary(BinaryOp::Equal, length.into(), Expr::Const(Value::Int(0)).into());
+        let signs = [is_ok, is_empty].map(|it| self.identity(&it, &list_only));
+        self.catches.note_outcome(list, signs, &all.ended);
+        Some(outputs)
+    }
+
+    /// Only the compiler's own built-ins read a `try`'s failures, and they keep whether there are any.
+    fn failures_in(&self, node: &Node, bindings: &Bindings) -> Option<Identity> {
+        Some(bindings.get(node.inputs.first()?)?.1).filter(|&it| self.catches.is_list_of_failures(it))
     }
 
     /// Notes a command, call or sink if it has an `after`.
@@ -289,6 +338,7 @@ impl Tracer<'_> {
             given.begun = given.begun.or(&begun.unwrap_or_default());
             given = piped.iter().fold(given, |all, it| all.or(&it.by_end()));
         }
+        self.catches.note_risk(&given);
         let (symbol, is_check) = (node.outputs.first().copied(), !is_live && !command.is_unchecked());
         let end = self.note(Step { symbol, is_check, is_once, ..Step::default() }, given);
         let mut outputs = vec![end.clone(); node.outputs.len() + 1];
@@ -299,6 +349,7 @@ impl Tracer<'_> {
     }
 
     fn built_in(&mut self, node: &Node, start: Facts, inputs: &[Facts]) -> Facts {
+        let at_start = start.clone();
         let mut given = match (inputs.first(), had_before_giving(node)) {
             (Some(first), Had::Start) => start.or(&first.after_start()),
             (Some(first), Had::All) => start.or(&first.after_end()),
@@ -311,6 +362,14 @@ impl Tracer<'_> {
             });
         }
         let (symbol, own) = (node.outputs.first().copied(), Set::of([self.steps.len()]));
+        match self.checks.registry.fails(&node.op) {
+            _ if Hidden::of(&node.op) == Some(Hidden::Fail) => self.catches.note_risk(&given),
+            Fails::Never => {}
+            Fails::OnArguments | Fails::IfMissing(_) => self.catches.note_risk(&at_start),
+            Fails::InLambdas | Fails::OnInput => {
+                self.catches.note_risk(&if let [only] = inputs { at_start.or(&only.after_start()) } else { at_start });
+            }
+        }
         match Hidden::of(&node.op) {
             Some(Hidden::Fail) => Facts { is_never: true, ..self.check(symbol, given) },
             Some(Hidden::Verdict) => self.check(symbol, given),
@@ -373,7 +432,7 @@ impl Tracer<'_> {
         let (holds, never) = (self.identity(condition, outer), self.identity(&Expr::Const(Value::Bool(false)), outer));
         let mut branch = |body, condition| {
             self.conditions.push(condition);
-            let (mut outputs, own) = self.body(node, body, outer, start.clone())?;
+            let (mut outputs, own) = self.body(node, body, outer, self.catches.given(condition).or(start))?;
             self.conditions.pop();
             outputs.iter_mut().for_each(|(facts, _)| facts.is_never |= condition == never);
             Some((outputs, own))

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The upload is a linked work tree, whose `.git` is a file. A repeat of the key after a new commit gives the old result.
+# The upload is a linked work tree, whose `.git` is a file. No key compares the repository that it names, so the run must not read that.
 . "$(dirname "$0")/../lib.sh"
 . "$HERE/service.sh"
 git() { command git -c user.name=a -c user.email=a@a.test "$@"; }
@@ -14,4 +14,5 @@ try() {
     echo "$1: expected a refusal; got: $got"; [[ $got = *"another upload"* ]]
 }
 try clone || exit 99
-try linked
+got=$(submit 7001 p.flow path=linked --upload linked --key linked --wait 2>&1)
+echo "linked: expected a failure by name; got: $got"; [[ $got = *"is outside the upload"* ]]
