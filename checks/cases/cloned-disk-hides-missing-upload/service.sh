@@ -1,1 +1,1 @@
-../../../helpers/service.sh
+../../helpers/service.sh

@@ -26,6 +26,8 @@ pub struct Briefing {
     pub locale: Option<offshoot_os::Locale>,
     /// A new run was accepted before the service's data was copied, so it may have begun in the original.
     pub may_have_begun: bool,
+    /// When the service accepted a new run, in seconds since 1970.
+    pub submitted_at: Option<f64>,
     /// The `--again` of the resume that gives such a run its first root.
     pub again: Vec<String>,
     /// A new run's id at the service.

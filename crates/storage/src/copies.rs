@@ -8,6 +8,27 @@ use offshoot_state::seal::{MISSING, Seal, Sealer, is_a_copy};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
+/// What a run knows its own outputs by.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub(crate) run_id: u64,
+    pub(crate) began_ns: i64,
+}
+
+impl Origin {
+    #[expect(clippy::new_without_default, reason = "no two are alike")]
+    pub fn new() -> Self {
+        Self { run_id: offshoot_os::random_id(), began_ns: offshoot_state::clock::now_ns() }
+    }
+
+    /// A service's backup may have a run with no state yet. The state that is then made for it must know the outputs of the
+    /// first, which `may_have_begun_at` that many seconds since 1970.
+    pub fn of_served(id: &str, may_have_begun_at: Option<f64>) -> Self {
+        let began_ns = may_have_begun_at.map_or_else(offshoot_state::clock::now_ns, |seconds| (seconds * 1e9) as i64);
+        Self { run_id: offshoot_state::encoding::key_of(&("served run", id)), began_ns }
+    }
+}
+
 impl Store {
     /// Whether the state is a copy. One that isn't has a seal afterwards. A run that `has_effects`, which are `once` or `live`
     /// commands, has had one from its start.

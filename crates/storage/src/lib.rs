@@ -20,7 +20,7 @@ mod store;
 
 pub use backed_up::{BackedUpBodies, BackedUpOutputs};
 pub use builtins::register;
-pub use copies::is_copied_state;
+pub use copies::{Origin, is_copied_state};
 pub use leftovers::{discard_staging, is_unborn, remove_pieces};
 pub use offshoot_sinks::own_stdout::{
     OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout,

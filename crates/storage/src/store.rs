@@ -1,5 +1,6 @@
 //! The engine's handle on the state folder.
 
+use crate::Origin;
 use bytes::Bytes;
 use offshoot_graph::Location;
 use offshoot_os::{create_private_dir, path_bytes, path_from_bytes, sync_dir};
@@ -7,7 +8,6 @@ use offshoot_sinks::commit;
 use offshoot_sinks::root::SinkRoot;
 use offshoot_sinks::sink::Sinks;
 use offshoot_sources::intake::Intake;
-use offshoot_state::clock::now_ns;
 use offshoot_state::error::{Context, Error, Result, fail};
 use offshoot_state::events::{Observer, OutputEvent};
 use offshoot_state::folder::{DATA, Folder};
@@ -65,7 +65,7 @@ impl Store {
     /// Starts the record of a new run. `run` is given back by [`Store::open`], and relative paths start from `base`.
     /// Here and in `open`, `dir` may be an `s3://` URL.
     pub fn create(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
-        let store = Self::create_unsynced(dir, run, base, observer)?;
+        let store = Self::create_unsynced(dir, run, base, Origin::new(), observer)?;
         store.begin_saving().map(|()| store)
     }
 
@@ -84,11 +84,17 @@ impl Store {
     }
 
     /// The first half. A state in object storage isn't this run's until it has been synced.
-    pub fn create_unsynced(dir: &Path, run: &[u8], base: &Path, observer: Observer) -> Result<Arc<Self>, Error> {
+    pub fn create_unsynced(
+        dir: &Path,
+        run: &[u8],
+        base: &Path,
+        origin: Origin,
+        observer: Observer,
+    ) -> Result<Arc<Self>, Error> {
         let (folder, new_folders) = make_folder(dir)?;
         let header = Header {
-            run_id: offshoot_os::random_id(),
-            created_ns: now_ns(),
+            run_id: origin.run_id,
+            created_ns: origin.began_ns,
             base: path_bytes(&std::path::absolute(base).cant("find", base)?).to_vec(),
             run: run.to_vec(),
             ledger_len: 0,

@@ -64,8 +64,29 @@ impl Checkout {
         {
             changed = self.compare(OUTLINES, |link, _| watch.has_heard_of(link))?;
         }
+        if let (None, Some(watch)) = (&changed, &self.watch) {
+            changed = watch.find_mapped_write(|is_suspect| self.find_other_content(is_suspect))?;
+        }
         if changed.is_none() && reads && self.place.join(CONTENTS).exists() {
             changed = self.compare(CONTENTS, |link, then| Ok(Stamp::of_content(link)? != then))?;
+        }
+        Ok(changed)
+    }
+
+    fn find_other_content(&self, is_suspect: impl Fn(&Path) -> io::Result<bool>) -> io::Result<Option<PathBuf>> {
+        let (mut suspect, mut changed) = (None, None);
+        for page in self.tree.pages() {
+            for entry in self.tree.listing.page(page?)?.entries.iter().filter(|entry| entry.chunk().is_some()) {
+                if let Some(link) = self.tree.link_of(entry) {
+                    suspect = is_suspect(&link)?.then_some(link);
+                }
+                if let Some(link) = suspect.as_ref().filter(|_| changed.is_none()) {
+                    changed = entry
+                        .read_from(link, Some(&self.tree.receipts))?
+                        .is_none()
+                        .then(|| path_from_bytes(&entry.path));
+                }
+            }
         }
         Ok(changed)
     }

@@ -6,6 +6,7 @@ use crate::{Treatments, shell_word};
 use offshoot_core::{Outcome, Status};
 use offshoot_engine::{EventFile, Root};
 use offshoot_run::{GivenOptions, Options, Record, Sources, folder};
+use offshoot_storage::Origin;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -119,7 +120,10 @@ fn start(prepared: Prepared, state: &Path, is_temporary: bool, treatments: Treat
     let new_folders = state.ancestors().take_while(|folder| !folder.exists()).count();
     let needs_seal = offshoot_run::has_effects(&prepared.program)
         || offshoot_run::may_mix_attempts(&prepared.program, &treatments.detached());
-    let mut root = Root::create(state, &prepared.record, needs_seal, prepared.term(), prepared.options.timeout)?;
+    let begun_at = prepared.briefing.as_ref().filter(|it| it.may_have_begun).and_then(|it| it.submitted_at);
+    let origin = prepared.record.service_id.as_ref().map_or_else(Origin::new, |id| Origin::of_served(id, begun_at));
+    let mut root =
+        Root::create(state, &prepared.record, origin, needs_seal, prepared.term(), prepared.options.timeout)?;
     let own_directory = prepared.briefing.as_ref().and_then(|briefing| briefing.own_directory.as_ref());
     if own_directory.is_some_and(|(_, here)| *here == prepared.record.working_directory) {
         let noted = root.store().note_uploaded_base();

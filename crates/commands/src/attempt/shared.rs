@@ -46,6 +46,8 @@ pub struct Listed {
     /// A file of its entries by their relative paths, with each folder before what is in it.
     list: PathBuf,
     watch: Option<WriteWatch>,
+    /// It is watched, on a disk that is known to date every write.
+    sees_every_write: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,8 +56,8 @@ enum Entry {
     Folder(u32, i64),
     /// With its target and time.
     Link(Vec<u8>, i64),
-    /// With the hash of its content, unless it is watched on a disk that is known to date every write.
-    File(Outline, Option<[u8; 32]>),
+    /// With the hash of its content.
+    File(Outline, [u8; 32]),
 }
 
 /// A file's size, time and mode. Its time of change says nothing, since each new link moves it.
@@ -139,8 +141,8 @@ impl Listed {
     fn seal(root: PathBuf) -> io::Result<Self> {
         let watch = watch_files(&root).ok();
         let (list, mut unlisted, mut has_new_file) = (root.with_file_name("list"), vec![PathBuf::new()], false);
-        let needs_hashes =
-            watch.is_none() || !offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
+        let sees_every_write =
+            watch.is_some() && offshoot_os::dates_every_change(root.parent().expect("it is in a folder"));
         let mut entries = BufWriter::new(File::create(&list)?);
         while let Some(folder) = unlisted.pop() {
             for entry in fs::read_dir(root.join(&folder))? {
@@ -155,10 +157,7 @@ impl Listed {
                 } else {
                     set_file_mode(&on_disk, file_mode(&metadata) & !0o222)?;
                     has_new_file |= metadata.modified()? + CLOCK_TICK > SystemTime::now();
-                    Entry::File(
-                        outline(&fs::metadata(&on_disk)?),
-                        needs_hashes.then(|| hash_of_file(&on_disk)).transpose()?,
-                    )
+                    Entry::File(outline(&fs::metadata(&on_disk)?), hash_of_file(&on_disk)?)
                 };
                 records::write(&mut entries, &(path_bytes(&path), entry))?;
             }
@@ -166,7 +165,7 @@ impl Listed {
         if has_new_file {
             std::thread::sleep(CLOCK_TICK);
         }
-        entries.flush().map(|()| Self { root, list, watch })
+        entries.flush().map(|()| Self { root, list, watch, sees_every_write })
     }
 
     fn for_each(&self, mut visit: impl FnMut(&Path, Entry) -> io::Result<()>) -> io::Result<()> {
@@ -195,18 +194,22 @@ impl Listed {
 
     fn find_changed(&self, reads: bool) -> io::Result<Option<PathBuf>> {
         let changed = self.find_file(|file, sealed, hash| {
-            Ok(outline(&fs::metadata(file)?) != sealed || reads && hash.is_some() && hash != Some(hash_of_file(file)?))
+            Ok(outline(&fs::metadata(file)?) != sealed
+                || reads && !self.sees_every_write && hash != hash_of_file(file)?)
         })?;
         // This comes last, since a write is reported after it is dated.
         match &self.watch {
             Some(watch) if changed.is_none() && watch.has_heard()? => self.find_file(|it, _, _| watch.has_heard_of(it)),
+            Some(watch) if changed.is_none() => watch.find_mapped_write(|is_suspect| {
+                self.find_file(|file, _, hash| Ok(is_suspect(file)? && hash != hash_of_file(file)?))
+            }),
             _ => Ok(changed),
         }
     }
 
     fn find_file(
         &self,
-        is_changed: impl Fn(&Path, Outline, Option<[u8; 32]>) -> io::Result<bool>,
+        is_changed: impl Fn(&Path, Outline, [u8; 32]) -> io::Result<bool>,
     ) -> io::Result<Option<PathBuf>> {
         let mut changed = None;
         let looked = self.for_each(|path, entry| {

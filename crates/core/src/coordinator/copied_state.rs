@@ -15,13 +15,23 @@ struct Unfinished<'a> {
     has_unrepeatable: bool,
     /// The outermost names around the sinks whose output may differ between attempts.
     outputs: BTreeSet<&'a String>,
-    /// The plans that have been gone through with no path, and the names that they were under.
-    seen: BTreeSet<(PlanId, Option<&'a String>)>,
+    /// The same for those that read what the root stores, and how many sinks of both kinds there are at least.
+    stored_outputs: BTreeSet<&'a String>,
+    sinks: usize,
+    /// The plans that have been gone through with no path, and what was around them.
+    seen: BTreeSet<(PlanId, Around<'a>)>,
 }
 
-fn publishes_attempts(plan: &Plan, step: &Step) -> bool {
-    let varies = plan.blanket || reads(&step.node).any(|wire| plan.wires[wire as usize].nondeterministic);
-    varies && step.is_sink() && Hidden::of(&step.node.op).is_none()
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Around<'a> {
+    outermost: Option<&'a String>,
+    /// It reads what the root stores of a command. That is the same all through one state, but not in a copy from before.
+    reads_stored: bool,
+    may_repeat: bool,
+}
+
+fn varies(plan: &Plan, step: &Step) -> bool {
+    plan.blanket || reads(&step.node).any(|wire| plan.wires[wire as usize].nondeterministic)
 }
 
 impl Coordinator {
@@ -30,14 +40,18 @@ impl Coordinator {
             return Ok(());
         }
         let mut left = Unfinished::default();
-        self.find_unfinished(checkpoints, 0, Some(&[]), None, &mut left);
-        let unasked = left.outputs.iter().find(|name| !self.is_allowed_again(name));
-        let Some(&name) = unasked.filter(|_| left.has_unrepeatable) else { return Ok(()) };
-        let others = left.outputs.iter().copied().chain(&self.settings.again).filter(|other| *other != name);
+        self.find_unfinished(checkpoints, 0, Some(&[]), Around::default(), &mut left);
+        // One sink alone notices what the original has saved.
+        left.outputs.extend(left.stored_outputs.iter().filter(|_| left.sinks > 1));
+        // A plain name would let any `once` command under it start too.
+        let word = |name: &String| format!("output:{name}");
+        left.outputs.retain(|name| !self.is_allowed_again(name) && !self.settings.again.contains(&word(name)));
+        let Some(name) = left.outputs.pop_first().filter(|_| left.has_unrepeatable) else { return Ok(()) };
+        let others = Vec::from_iter(left.outputs.into_iter().map(word));
         Err(format!(
             "the run's state is a copy or was restored, so `{name}` may have been saved since, from another attempt of a command. \
              To save it from a new one could mix the two. {}",
-            advice(name, &others.collect())
+            advice(&word(name), &others.iter().chain(&self.settings.again).collect())
         ))
     }
 
@@ -47,25 +61,42 @@ impl Coordinator {
         checkpoints: &CheckpointStore,
         id: PlanId,
         path: Option<&[u64]>,
-        outermost: Option<&'a String>,
+        around: Around<'a>,
         left: &mut Unfinished<'a>,
     ) {
-        if path.is_none() && !left.seen.insert((id, outermost)) {
+        // A second visit shows that its sinks may run twice.
+        let again = Around { may_repeat: true, ..around };
+        let Some(around) = [around, again].into_iter().find(|&it| path.is_some() || left.seen.insert((id, it))) else {
             return;
-        }
+        };
         let plan = &self.plans[&id];
+        let mut stored_wires = BTreeSet::new();
         for (index, step) in (0..).zip(plan.own_steps()) {
+            let (op, label) = (&step.node.op, &step.node.label);
+            let reads_stored = around.reads_stored || reads(&step.node).any(|wire| stored_wires.contains(&wire));
+            let is_stored = matches!(op, Op::Builtin { name, .. } if name == "_stored");
+            if reads_stored || is_stored || step.contents.has(Contents::UNREPEATABLE) {
+                stored_wires.extend(step.node.outputs.iter().copied());
+            }
             let path = path.map(|path| [path, &[index]].concat());
             if path.as_ref().and_then(|path| checkpoints.committed(path)).is_some_and(|it| it.done) {
                 continue;
             }
-            let (op, label) = (&step.node.op, &step.node.label);
-            let name = outermost.or(Some(label).filter(|label| !label.is_empty()));
+            let name = around.outermost.or(Some(label).filter(|label| !label.is_empty()));
             left.has_unrepeatable |= matches!(op, Op::Command(_)) && step.contents.has(Contents::UNREPEATABLE);
-            left.outputs.extend(publishes_attempts(plan, step).then(|| name.unwrap_or(label)));
+            if step.is_sink() && Hidden::of(op).is_none() && (reads_stored || varies(plan, step)) {
+                let names = if varies(plan, step) { &mut left.outputs } else { &mut left.stored_outputs };
+                names.insert(name.unwrap_or(label));
+                left.sinks += if around.may_repeat { 2 } else { 1 };
+            }
             // A path is followed only as far as the journal has anything under it, so recursion ends.
             let inner = path.filter(|path| matches!(op, Op::Scope { .. }) && checkpoints.has_any_under(path));
-            bodies(op).for_each(|body| self.find_unfinished(checkpoints, body, inner.as_deref(), name, left));
+            let around = Around {
+                outermost: name,
+                reads_stored,
+                may_repeat: around.may_repeat || matches!(op, Op::Each { .. }),
+            };
+            bodies(op).for_each(|body| self.find_unfinished(checkpoints, body, inner.as_deref(), around, left));
         }
     }
 }

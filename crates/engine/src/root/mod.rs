@@ -365,6 +365,7 @@ impl Root {
     pub fn create(
         state: &Path,
         record: &Record,
+        origin: offshoot_storage::Origin,
         needs_seal: bool,
         term: Option<&Term>,
         timeout: Option<Duration>,
@@ -376,7 +377,7 @@ impl Root {
         let store = within(timeout, || {
             let Some(term) = term.cloned() else {
                 let create = || {
-                    let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()))?;
+                    let store = Store::create_unsynced(state, &encoded, base, origin, observer(events.clone()))?;
                     // A later root would take a state that was saved without its seal for a copy.
                     if store.can_be_taken_over() && needs_seal {
                         store.seal()?;
@@ -387,7 +388,7 @@ impl Root {
             };
             let begun =
                 process.runtime().spawn_blocking(move || term.begin().map(|is_keeper| (!is_keeper).then_some(term)));
-            let store = Store::create_unsynced(state, &encoded, base, observer(events.clone()));
+            let store = Store::create_unsynced(state, &encoded, base, origin, observer(events.clone()));
             let latecomer = process.runtime().block_on(begun).expect("it doesn't panic").map_err(Error::of)?;
             let store = store.map_err(Error::of)?;
             // If its own term has ended instead, the root finds that out before it runs anything.

@@ -1,11 +1,14 @@
 //! Hears of each write to some files, under whichever name and whatever their times say afterwards. Only Linux does.
 //!
-//! It doesn't hear of one through a mapping.
+//! It doesn't hear of one through a mapping, but of the closing of each file that was open for writing.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub use system::WriteWatch;
+
+/// Says whether a file may have been written through a mapping.
+pub type IsSuspect<'a> = &'a (dyn Fn(&Path) -> io::Result<bool> + Sync);
 
 #[cfg(target_os = "linux")]
 mod system {
@@ -26,7 +29,14 @@ mod system {
     pub struct WriteWatch {
         queue: OwnedFd,
         _portions: Vec<UnixDatagram>,
-        written: Mutex<BTreeSet<i32>>,
+        heard: Mutex<Heard>,
+    }
+
+    #[derive(Default)]
+    struct Heard {
+        written: BTreeSet<i32>,
+        closed: BTreeSet<i32>,
+        has_gap: bool,
     }
 
     fn allowance(name: &str) -> io::Result<usize> {
@@ -53,7 +63,7 @@ mod system {
         pub fn new(files: usize) -> io::Result<Self> {
             let _portions = claim_portions(files)?;
             let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-            Ok(Self { queue, _portions, written: Mutex::default() })
+            Ok(Self { queue, _portions, heard: Mutex::default() })
         }
 
         pub fn add(&self, file: &Path) -> io::Result<()> {
@@ -62,28 +72,50 @@ mod system {
 
         /// All names of a file have the same.
         fn number_of(&self, file: &Path) -> io::Result<i32> {
-            Ok(inotify::add_watch(&self.queue, file, WatchFlags::MODIFY | WatchFlags::DONT_FOLLOW)?)
+            Ok(inotify::add_watch(
+                &self.queue,
+                file,
+                WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::DONT_FOLLOW,
+            )?)
         }
 
         /// Whether any write has returned since its file was added.
         pub fn has_heard(&self) -> io::Result<bool> {
-            let mut written = self.written.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut heard = self.heard.lock().unwrap_or_else(PoisonError::into_inner);
             let mut buffer = [MaybeUninit::uninit(); 4096];
             let mut reader = inotify::Reader::new(&self.queue, &mut buffer);
-            while written.is_empty() || !reader.is_buffer_empty() {
+            while heard.written.is_empty() || !reader.is_buffer_empty() {
                 match reader.next() {
                     Err(Errno::AGAIN) => break,
                     Err(error) => return Err(error.into()),
-                    Ok(event) => written.extend(event.events().contains(ReadFlags::MODIFY).then_some(event.wd())),
+                    Ok(event) if event.events().contains(ReadFlags::MODIFY) => _ = heard.written.insert(event.wd()),
+                    Ok(event) if event.events().contains(ReadFlags::CLOSE_WRITE) => _ = heard.closed.insert(event.wd()),
+                    Ok(event) => heard.has_gap |= event.events().contains(ReadFlags::QUEUE_OVERFLOW),
                 }
             }
-            Ok(!written.is_empty())
+            Ok(!heard.written.is_empty())
         }
 
         /// Once it [has heard](Self::has_heard) of a write, this is true of some file that was written.
         pub fn has_heard_of(&self, file: &Path) -> io::Result<bool> {
             let number = self.number_of(file)?;
-            Ok(self.written.lock().unwrap_or_else(PoisonError::into_inner).contains(&number))
+            Ok(self.heard.lock().unwrap_or_else(PoisonError::into_inner).written.contains(&number))
+        }
+
+        /// Follows [`Self::has_heard`]. If any file is suspect, `find` looks for a changed one. With none, all are cleared.
+        pub fn find_mapped_write(
+            &self,
+            find: impl FnOnce(IsSuspect) -> io::Result<Option<PathBuf>>,
+        ) -> io::Result<Option<PathBuf>> {
+            let mut heard = self.heard.lock().unwrap_or_else(PoisonError::into_inner);
+            if heard.closed.is_empty() && !heard.has_gap {
+                return Ok(None);
+            }
+            let changed = find(&|file| Ok(heard.has_gap || heard.closed.contains(&self.number_of(file)?)))?;
+            if changed.is_none() {
+                (heard.closed, heard.has_gap) = Default::default();
+            }
+            Ok(changed)
         }
     }
 }
@@ -108,6 +140,13 @@ mod system {
         }
 
         pub fn has_heard_of(&self, _file: &Path) -> io::Result<bool> {
+            match self.0 {}
+        }
+
+        pub fn find_mapped_write(
+            &self,
+            _find: impl FnOnce(IsSuspect) -> io::Result<Option<PathBuf>>,
+        ) -> io::Result<Option<PathBuf>> {
             match self.0 {}
         }
     }

@@ -34,6 +34,7 @@ impl Queue {
             has_run: row.has_run,
             again: row.again.clone(),
             request: Some(run.queued_at.to_bits()),
+            submitted_at: Some(run.submitted_at),
             term: row.term_in_store(),
             prefix: options.state.clone(),
             has_replicas: self.is_shared(),

@@ -39,6 +39,8 @@ pub struct Assignment {
     /// As in a [`Briefing`].
     pub request: Option<u64>,
     #[serde(default)]
+    pub submitted_at: Option<f64>,
+    #[serde(default)]
     pub root_name: Option<u64>,
     #[serde(default)]
     pub exited_roots: Vec<u64>,
@@ -123,6 +125,7 @@ impl Assignment {
                 (briefing.arguments, briefing.edition) = (submission.arguments(), Some(self.edition));
                 (briefing.umask, briefing.locale) = (submission.umask, submission.origin.locale.clone());
                 (briefing.id, briefing.may_have_begun) = (Some(self.id.clone()), site.may_have_begun);
+                briefing.submitted_at = self.submitted_at;
                 briefing.again = self.again.clone();
                 self.add_service_options(&mut command, site).arg(program)
             }

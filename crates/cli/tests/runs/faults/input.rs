@@ -96,9 +96,10 @@ fn a_saved_end_is_final_though_nothing_is_acknowledged() {
         let mut refused = folder.resume(&state, "--compare-stdin");
         offer(&mut refused, b"first second");
         refused.ends("failed").assert_says(&format!("goes on after {} bytes", input.len()));
-        let mut resumed = folder.resume(&state, "--compare-stdin");
-        offer(&mut resumed, b"");
-        resumed.succeeds();
+        let mut unasked = folder.resume(&state, "--compare-stdin");
+        offer(&mut unasked, b"");
+        unasked.ends("failed").assert_says("`--saved-stdin`");
+        folder.resume(&state, "--saved-stdin").succeeds();
         assert_eq!(folder.text("out"), input.len().to_string());
     }
 }
@@ -240,7 +241,8 @@ fn resume_waits_for_an_input_that_is_slow_to_begin_until_it_is_stopped() {
     let _open = late.take_input();
     late.ends("over_limit").assert_says("waited for standard input");
     assert!(!folder.has("out"));
-    let (input, resumed) = waiting("--compare-stdin");
+    let (mut input, resumed) = waiting("--compare-stdin");
+    input.write_all(b"first ").unwrap();
     drop(input);
     resumed.succeeds();
     assert_eq!(folder.text("out"), "first ");

@@ -106,7 +106,9 @@ impl Life {
             return Ok((recovered.records, serde_json::from_slice(&recovered.run).unwrap()));
         };
         let record = serde_json::to_vec(&briefing.place).unwrap();
-        let store = Store::create_unsynced(state, &record, &self.site.data, Arc::new(drop)).map_err(still_going)?;
+        let store =
+            Store::create_unsynced(state, &record, &self.site.data, offshoot_storage::Origin::new(), Arc::new(drop))
+                .map_err(still_going)?;
         if briefing.may_have_begun {
             store.note_copy().unwrap();
         }
