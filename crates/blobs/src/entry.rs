@@ -79,7 +79,11 @@ impl Entry {
 
     /// The bytes of its chunk, if that is a file which has them in their place.
     pub(crate) fn read_from(&self, path: &Path, receipts: Option<&Receipts>) -> io::Result<Option<Bytes>> {
-        if path.symlink_metadata()?.is_file() { self.read_in(&File::open(path)?, receipts) } else { Ok(None) }
+        if path.symlink_metadata()?.is_file() {
+            self.read_in(&offshoot_os::open_plain(path)?, receipts)
+        } else {
+            Ok(None)
+        }
     }
 
     pub(crate) fn read_in(&self, file: &File, receipts: Option<&Receipts>) -> io::Result<Option<Bytes>> {

@@ -17,6 +17,7 @@ use offshoot_run::{Briefing, Cause, Ending, Options, Record, Refusal};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// How much of a failed step's log is shown again.
@@ -170,12 +171,18 @@ impl Prepared {
 }
 
 /// For work that may wait for ever, as on a named pipe. It is left to a thread, which the process's exit ends.
+/// If the system refuses one, it is done here.
 fn unless_ended<T: Send + 'static, E>(
     work: impl FnOnce() -> T + Send + 'static,
     end: impl Fn() -> Option<E>,
 ) -> std::result::Result<T, E> {
     let (sender, done) = mpsc::channel();
-    std::thread::spawn(move || _ = sender.send(work()));
+    let work = Arc::new(Mutex::new(Some(move || _ = sender.send(work()))));
+    let run = move || work.lock().ok().and_then(|mut it| it.take()).map(|work| work());
+    if std::thread::Builder::new().spawn(run.clone()).is_err() {
+        end().map_or(Ok(()), Err)?;
+        run();
+    }
     loop {
         match done.recv_timeout(PIPE_PATIENCE) {
             Ok(value) => return Ok(value),

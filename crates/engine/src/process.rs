@@ -1,6 +1,6 @@
 //! What an engine needs once for its whole process.
 
-use crate::intermittent::idle_time_max;
+use crate::intermittent::{idle_time_max, is_crowded};
 use offshoot_os::{Stop, StopSignals};
 use std::io;
 use std::time::Duration;
@@ -8,9 +8,6 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Sockets and pipes need little: hot connections and treatments get threads of their own.
 const RUNTIME_WORKERS: usize = 2;
-
-/// With one for the runtime's blocking jobs, the first worker, and room for another program taking a place meanwhile.
-const THREADS_MIN: usize = RUNTIME_WORKERS + 3;
 
 pub struct Process {
     handle: Handle,
@@ -24,13 +21,9 @@ impl Process {
         offshoot_os::tune_allocator();
         offshoot_os::raise_open_file_limit()?;
         offshoot_os::reserve_descriptors();
-        require_threads()?;
         let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(RUNTIME_WORKERS).thread_name("runtime").thread_keep_alive(idle_time_max());
-        let runtime = builder.enable_all().build()?;
-        // The runtime panics if it has no thread for a blocking job and the system refuses one. So one is started at once.
-        // Where threads retire, a root's regular look at its reports keeps one.
-        runtime.spawn_blocking(|| {});
+        builder.worker_threads(RUNTIME_WORKERS);
+        let runtime = offshoot_os::start_runtime(&mut builder, "runtime", is_crowded().then(idle_time_max))?;
         let signals = runtime.block_on(async { StopSignals::listen() })?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), signals: Some(signals) })
     }
@@ -60,20 +53,6 @@ impl Process {
             }
         });
     }
-}
-
-/// The runtime panics if the system refuses it a thread, so this asks first.
-fn require_threads() -> io::Result<()> {
-    let gate = parking_lot::RwLock::new(());
-    let started = std::thread::scope(|scope| {
-        let shut = gate.write();
-        let threads = (0..THREADS_MIN).map(|_| std::thread::Builder::new().spawn_scoped(scope, || drop(gate.read())));
-        let threads: io::Result<Vec<_>> = threads.collect();
-        drop(shut);
-        threads.map(|threads| threads.into_iter().for_each(|thread| _ = thread.join()))
-    });
-    let advice = "Raise the limit on processes (`ulimit -u`)";
-    started.map_err(|error| io::Error::new(error.kind(), format!("the system refuses a thread: {error}. {advice}")))
 }
 
 impl Drop for Process {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use offshoot_graph::{FileForm, FileHeader, FileKind, FileTime};
 use offshoot_os::{FileIdentity, file_identity, may_have_holes, name_count, path_bytes, path_from_bytes};
 use std::collections::HashMap;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -110,7 +110,7 @@ impl TreeReader {
         if let Some((path, metadata)) = &content {
             header.layout.has_content = header.lacks_content();
             if may_have_holes(metadata) {
-                header.layout.holes = holes::find(&File::open(path)?, metadata.len())?;
+                header.layout.holes = holes::find(&offshoot_os::open_plain(path)?, metadata.len())?;
             }
             length = metadata.len() - header.layout.hole_bytes();
         }
@@ -141,9 +141,9 @@ impl TreeReader {
                     return Ok(None);
                 }
                 let found = fs::canonicalize(&on_disk).and_then(|path| fs::metadata(&path).map(|file| (path, file)));
-                found
-                    .ok()
-                    .filter(|(path, file)| file.is_file() && self.walk.may_link_to(path) && File::open(path).is_ok())
+                found.ok().filter(|(path, file)| {
+                    file.is_file() && self.walk.may_link_to(path) && offshoot_os::open_plain(path).is_ok()
+                })
             }
             FileKind::Symlink | FileKind::Folder => None,
         })

@@ -11,6 +11,8 @@ use tokio::runtime::Runtime;
 
 /// The scheduler is one task. The other worker is for connections.
 const RUNTIME_WORKERS: usize = 2;
+/// Of a thread for blocking jobs.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(10);
 /// Enough for a standby to see that the lease is free.
 const MAKING_WAY_TIME: Duration = Duration::from_secs(2);
 
@@ -113,5 +115,6 @@ fn run(main: impl AsyncFnOnce(StopSignals) -> io::Result<()>) -> io::Result<()> 
 }
 
 fn new_runtime() -> io::Result<Runtime> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_WORKERS).enable_all().build()
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    offshoot_os::start_runtime(builder.worker_threads(RUNTIME_WORKERS), "runtime", Some(IDLE_TIME_MAX))
 }

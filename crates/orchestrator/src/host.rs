@@ -218,7 +218,8 @@ impl Agent {
         ];
         let os = options.os.clone().unwrap_or_else(|| std::env::consts::OS.to_owned());
         let arch = options.arch.as_deref().map_or_else(offshoot_graph::own_architecture, offshoot_graph::architecture);
-        let offer = Offer { name, tags: options.tags.clone(), os, arch, amounts };
+        let has_own_disks = offshoot_os::supervise::may_mount_own_disks();
+        let offer = Offer { name, tags: options.tags.clone(), os, arch, amounts, has_own_disks };
         let join = Join {
             version: VERSION.to_owned(),
             protocol: PROTOCOL,
@@ -411,6 +412,7 @@ impl Agent {
         launch.delay = launch.delay.max(self.starts_from.saturating_duration_since(Instant::now()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
+        let has_own_disk = self.join.offer.own_disk_for(&launch.needs).is_some();
         self.processes.launch(
             launch,
             Place {
@@ -421,6 +423,7 @@ impl Agent {
                 notice: self.options.notice,
                 exposed: self.options.isolation.exposed(),
                 cores,
+                has_own_disk,
             },
         );
     }

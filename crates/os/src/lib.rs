@@ -15,11 +15,13 @@ mod machine;
 mod memory;
 mod names;
 mod nfs4_acl;
+mod plain;
 mod predecessor;
 mod process;
 mod random;
 mod readers;
 mod room;
+mod runtime;
 mod session;
 mod signals;
 mod socket;
@@ -56,6 +58,7 @@ pub use names::{
     own_locale, path_bytes, path_from_bytes,
 };
 pub use nfs4_acl::{bits_denied_by_nfs4_acl, bits_denied_by_nfs4_acl_text};
+pub use plain::open_plain;
 pub use predecessor::{has_vigil_ended, keep_vigil, lock_after_predecessor, outwait};
 pub use process::{
     kill_process, nudge_process, raise_open_file_limit, reserve_descriptors, sign, signer, terminate_process,
@@ -65,6 +68,7 @@ pub use readers::{bits_denied_by_acl, bits_denied_by_acl_text, is_link_loop, mod
 pub use room::{
     disk_bytes, has_lacked_room, inodes, is_disk_full, is_scratch_full, lacks_room, note_scratch, watch_room,
 };
+pub use runtime::{is_starting_runtime, start_runtime};
 pub use session::lead_own_session;
 pub use signals::{Nudges, Stop, StopSignals, unblock_signals};
 pub use socket::{PathReport, leave_bbr, limit_unsent_bytes, listen, path_report, send_unpaced};

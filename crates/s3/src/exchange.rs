@@ -41,6 +41,7 @@ const SOCKET_BYTES_MAX: u64 = 4 << 20;
 const BYTES_A_SECOND_MIN: u64 = 256 << 10;
 /// A larger body is hashed on a thread of its own, beside the others.
 const HASHED_IN_PLACE_BYTES_MAX: u64 = 256 << 10;
+const PIECES_HASHED_AT_ONCE_MAX: usize = 64;
 const CONTENT_MD5: &str = "content-md5";
 
 static REPEATED_BEGINS: AtomicU32 = AtomicU32::new(0);
@@ -96,11 +97,15 @@ async fn content_md5(
     len: u64,
     body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
 ) -> io::Result<HeaderValue> {
-    let hashing = body.try_fold(Md5::new(), async |hasher, data| Ok(hasher.chain_update(data)));
-    let hasher = match len {
-        ..=HASHED_IN_PLACE_BYTES_MAX => hashing.await?,
-        _ => tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(hashing)).await??,
-    };
+    let (mut hasher, mut body) = (Md5::new(), std::pin::pin!(body.ready_chunks(PIECES_HASHED_AT_ONCE_MAX)));
+    // The body may be read by blocking jobs, and none may wait for another.
+    while let Some(pieces) = body.next().await {
+        let hash = move || pieces.into_iter().try_fold(hasher, |it, data| data.map(|data| it.chain_update(data)));
+        hasher = match len {
+            ..=HASHED_IN_PLACE_BYTES_MAX => hash()?,
+            _ => tokio::task::spawn_blocking(hash).await??,
+        };
+    }
     Ok(BASE64_STANDARD.encode(hasher.finalize()).try_into().expect("it is ASCII"))
 }
 

@@ -1,16 +1,20 @@
 //! The threads that requests run on. They are apart from the engine's own, so that leases never wait behind a transfer.
 
 use crate::error::{Error, Result};
+use parking_lot::Mutex;
 use std::panic::resume_unwind;
 use std::pin::Pin;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 /// They sign and encrypt, at about a gigabyte a second each.
 static WORKERS: AtomicUsize = AtomicUsize::new(3);
+
+const IDLE_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// For a process of which a machine has thousands. Call it before the first request.
 pub fn keep_to_one_thread() {
@@ -18,15 +22,18 @@ pub fn keep_to_one_thread() {
 }
 
 fn runtime() -> Result<&'static Runtime> {
-    static RUNTIME: LazyLock<Result<Runtime>> = LazyLock::new(|| {
-        let built = Builder::new_multi_thread()
-            .worker_threads(WORKERS.load(Relaxed))
-            .thread_name("remote")
-            .enable_all()
-            .build();
-        built.map_err(|error| Error::other(format!("can't start the threads for object storage: {error}")))
-    });
-    RUNTIME.as_ref().map_err(Clone::clone)
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    static STARTING: Mutex<()> = Mutex::new(());
+    let _turn = RUNTIME.get().is_none().then(|| STARTING.lock());
+    if let Some(runtime) = RUNTIME.get() {
+        return Ok(runtime);
+    }
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(WORKERS.load(Relaxed));
+    let started = offshoot_os::start_runtime(&mut builder, "remote", Some(IDLE_TIME_MAX));
+    let started =
+        started.map_err(|error| Error::other(format!("can't start the threads for object storage: {error}")))?;
+    Ok(RUNTIME.get_or_init(|| started))
 }
 
 /// Blocks until `work` is done. Unlike the runtime's own call, it may be made from inside another runtime.

@@ -15,12 +15,15 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 const WORKERS: usize = 2;
 /// Most wait for the store, as when a replica takes over all the runs of another.
 const BLOCKING_THREADS_MAX: usize = 512;
 /// That of a main thread, for which the compiler's limit on nesting was chosen. Only what is used takes memory.
 const STACK_BYTES: usize = 8 << 20;
+/// Of a thread for blocking jobs.
+const IDLE_TIME_MAX: Duration = Duration::from_secs(10);
 const NO_STANDBYS: &str = "replicas have replaced standbys. Stop each service, and start it with `--database \
     postgres://USER:PASSWORD@HOST/DATABASE` in place of --take-over-after. That moves its queue to the database";
 
@@ -95,7 +98,8 @@ fn until_stopped(at_last: impl Future<Output = Result>, work: impl Future<Output
     offshoot_os::raise_open_file_limit().map_err(Error::cannot("raise the limit on open files"))?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(WORKERS).max_blocking_threads(BLOCKING_THREADS_MAX).thread_stack_size(STACK_BYTES);
-    let runtime = builder.enable_all().build().map_err(Error::cannot("start threads"))?;
+    let runtime = offshoot_os::start_runtime(&mut builder, "runtime", Some(IDLE_TIME_MAX))
+        .map_err(Error::cannot("start threads"))?;
     let mut work = std::pin::pin!(work);
     let result = runtime.block_on(async {
         let mut signals = offshoot_os::StopSignals::listen().map_err(Error::cannot("listen for signals"))?;

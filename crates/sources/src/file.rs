@@ -86,12 +86,11 @@ pub fn identity_in(root: &Root, path: &Path, metadata: &Metadata) -> u64 {
     if is_uploaded { restorable_identity(metadata) } else { identity(&root.relinked, metadata) }
 }
 
-/// Opening a pipe that has taken the file's place would wait for ever.
 fn open_plain(path: &Path) -> Result<File> {
-    if !fs::metadata(path).cant("read", path)?.is_file() {
-        return changed(path.display());
+    match offshoot_os::open_plain(path) {
+        Err(_) if fs::metadata(path).is_ok_and(|it| !it.is_file()) => changed(path.display()),
+        opened => opened.cant("read", path),
     }
-    File::open(path).cant("read", path)
 }
 
 /// A file that gives only bytes of the version with one identity.

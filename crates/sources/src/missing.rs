@@ -15,7 +15,6 @@ use offshoot_state::reads::unmatched::source_of;
 use offshoot_state::reads::ways::unfollowed;
 use offshoot_state::root::{Root, end_of_links};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -27,7 +26,7 @@ pub fn file(store: &Arc<dyn SourceAccess>, start: Start) -> Result<Box<dyn Treat
         let path = root.locate_for_reading(start.args[0].as_bytes())?;
         let found = match path.metadata() {
             Ok(found) if !found.is_file() => Finding::Unreadable,
-            found => finding(found.and_then(|_| File::open(&path)).map(drop)),
+            found => finding(found.and_then(|_| offshoot_os::open_plain(&path)).map(drop)),
         };
         for part in possible_additions(&path) {
             if root.misses.is_hidden(&part, start.path)? {
@@ -45,9 +44,8 @@ fn possible_additions(path: &Path) -> impl Iterator<Item = PathBuf> {
 
 /// For a resumed run. Fails if there is now something to read on disk that its own sinks haven't put there.
 pub fn check_still_missing(root: &Root, sought: &Sought) -> Result<()> {
-    let is_readable = |path: &Path| {
-        offshoot_state::confinement::check_path(path).is_ok() && path.is_file() && File::open(path).is_ok()
-    };
+    let is_readable =
+        |path: &Path| offshoot_state::confinement::check_path(path).is_ok() && offshoot_os::open_plain(path).is_ok();
     let is_foreign = |path: &Path| -> Result<bool> {
         possible_additions(path).try_fold(true, |all, it| Ok(all && !root.misses.is_added(&it)?))
     };
@@ -80,7 +78,7 @@ pub fn files(store: &Arc<dyn SourceAccess>, start: Start) -> Result<Box<dyn Trea
         for found in (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten() {
             so_far = match found {
                 Ok(found) if root.misses.is_hidden(&found.on_disk, start.path)? => continue,
-                Ok(found) if found.metadata.is_file() => finding(File::open(found.on_disk).map(drop)),
+                Ok(found) if found.metadata.is_file() => finding(offshoot_os::open_plain(&found.on_disk).map(drop)),
                 found => finding(found.map(drop)),
             };
             if so_far != Finding::Readable {

@@ -12,6 +12,9 @@ thread_local! {
 pub fn abort_on_own_panics() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
+        if offshoot_os::is_starting_runtime() {
+            return;
+        }
         report(info);
         if !IS_IN_USER_CODE.get() {
             std::process::abort();

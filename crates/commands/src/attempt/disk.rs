@@ -7,13 +7,13 @@ use offshoot_filetree::Glob;
 use offshoot_graph::CommandOutcome::{
     Failed, Killed, Lost, Outage, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
 };
+use offshoot_graph::Limits;
 use offshoot_os::supervise::{is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-/// About what a command can fill, and free again, between two looks.
-pub(super) const RESERVE_BYTES: u64 = 1 << 30;
+pub(super) const RESERVE_BYTES: u64 = Limits::DISK_RESERVE_BYTES;
 const RESERVE_INODES: u64 = 32 << 10;
 /// What engines' own file systems leave of a host's disk, for spools, images and commands that ask for no `disk`.
 const SPARED_BYTES: u64 = 4 << 30;
@@ -26,7 +26,7 @@ const PROBE_BYTES: usize = 256 << 10;
 /// no trace, so they are still measured. Call it before any thread starts.
 pub fn make_own_disk(scratch: &Path, asked_bytes: u64) -> io::Result<std::path::PathBuf> {
     let folder = scratch.join("d");
-    mount_own_disk(&folder, asked_bytes.saturating_add(RESERVE_BYTES), SPARED_BYTES).map(|()| folder)
+    mount_own_disk(&folder, Limits::own_disk_bytes(asked_bytes), SPARED_BYTES).map(|()| folder)
 }
 
 impl Attempt {

@@ -4,7 +4,7 @@ use super::folder::Folder;
 use super::{Attempt, Step};
 use crate::runner::lock;
 use offshoot_graph::{CommandOutcome, Limits};
-use offshoot_os::supervise::{tree_disk_bytes, unnamed_disk_bytes};
+use offshoot_os::supervise::{rough_disk_bytes, sure_disk_bytes};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -37,12 +37,12 @@ impl Meter {
     }
 
     /// It blocks.
-    fn measure(&self) {
+    fn measure(&self, count: fn(&[PathBuf], &[u32]) -> u64) -> u64 {
         let (began, folders) = (Instant::now(), lock(&self.folders).clone());
         let pids = lock(&self.pids).clone();
-        // In this order, a file that is deleted meanwhile doesn't count twice.
-        let bytes = folders.iter().map(|folder| unnamed_disk_bytes(folder, &pids) + tree_disk_bytes(folder)).sum();
+        let bytes = count(&folders, &pids);
         *lock(&self.reading) = Some((bytes, began + PAUSE_MIN.max(began.elapsed() * PAUSE_PER_WALK)));
+        bytes
     }
 }
 
@@ -112,14 +112,11 @@ impl Attempt {
         let Some(limit) = self.spec.limits.disk else { return };
         let (own, all) = (self.meter(), self.resources.meters.sharing(self.spec.limits));
         let measure = move || {
-            own.measure();
-            if total(&all) > limit {
-                // They may have shrunk since.
-                all.iter().filter(|other| !Arc::ptr_eq(other, &own)).for_each(|other| other.measure());
-            }
-            total(&all)
+            own.measure(rough_disk_bytes);
+            // The others may have shrunk since, too.
+            (total(&all) > limit).then(|| all.iter().map(|meter| meter.measure(sure_disk_bytes)).sum::<u64>())
         };
-        let bytes = self.resources.on_disk(measure).await;
+        let bytes = self.resources.on_disk(measure).await.unwrap_or(0);
         if bytes > limit && self.disk_excess.set(bytes).is_ok() {
             self.abandoned.set(()).ok();
         }

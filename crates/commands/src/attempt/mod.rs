@@ -344,10 +344,18 @@ impl Attempt {
         self.account.usage().await.into_iter().for_each(|usage| self.emit(CommandEvent::Used(usage)));
         let _place = self.resources.unremoved.acquire().await;
         let has_ended_well = outcome == CommandOutcome::Accepted(0);
-        self.emit(CommandEvent::Finished(outcome));
+        // The next command may need all of the engine's `disk`.
+        let late_outcome = match self.spec.limits.disk {
+            Some(_) => Some(outcome),
+            None => {
+                self.emit(CommandEvent::Finished(outcome));
+                None
+            }
+        };
         if let Ok(folder) = folder {
             folder.dispose(&self.resources, has_ended_well).await;
         }
+        late_outcome.into_iter().for_each(|outcome| self.emit(CommandEvent::Finished(outcome)));
         if let Some(tree) = self.borrowed.get().cloned() {
             tree.clear_up(&self.resources).await;
         }

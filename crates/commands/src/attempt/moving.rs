@@ -17,6 +17,7 @@ impl Attempt {
         let is_short = self.resources.on_disk(move || lack_of_room(&scratch, None).is_some());
         match self.guard.last_breach() {
             Some(Breach::HostOutOfMemory) => leave(Lack::Memory, why),
+            Some(Breach::HostOutOfProcesses) => leave(Lack::Processes, why),
             None if self.disk_lack.initialized() || is_short.await => leave(Lack::Disk, why),
             _ => {}
         }

@@ -145,6 +145,7 @@ impl Accounts {
                 Refusal::Memory => Breach::OverMemory(open.limits.memory.unwrap_or_default()),
                 Refusal::Processes => Breach::OverProcesses(open.limits.processes()),
                 Refusal::HostMemory => Breach::HostOutOfMemory,
+                Refusal::HostProcesses => Breach::HostOutOfProcesses,
             });
             open.cgroup.kill_for_good();
         }

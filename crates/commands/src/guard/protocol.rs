@@ -156,6 +156,7 @@ pub enum Breach {
     OverMemory(u64),
     OverProcesses(u64),
     HostOutOfMemory,
+    HostOutOfProcesses,
 }
 
 impl std::fmt::Display for Breach {
@@ -172,6 +173,11 @@ impl std::fmt::Display for Breach {
                 write!(f, "it passed the limit of {most} processes and threads, and was killed")
             }
             Self::HostOutOfMemory => write!(f, "its machine ran out of memory, and the system killed it"),
+            Self::HostOutOfProcesses => write!(
+                f,
+                "a cgroup refused it a process or thread, so it was killed. Raise the limit of any container or unit \
+                 around Offshoot"
+            ),
         }
     }
 }

@@ -207,7 +207,7 @@ impl Execution {
         spec.limits =
             self.needs_around(id).filter(|_| !self.single).map(offshoot_graph::Limits::of).unwrap_or_default();
         spec.has_gpus = self.needs_around(id).and_then(|needs| needs.gpus) > Some(0);
-        spec.reports_exit = self.is_in_lane(id) || self.is_contested(self.top_of(id));
+        spec.reports_exit = self.is_in_lane(id) && !self.has_limited_disk(id) || self.is_contested(self.top_of(id));
         if let Some(request) = &mut spec.cache_request {
             (request.name, request.needs) =
                 (self.node_name(id), self.needs_around(id).map(offshoot_graph::Needs::keyed));

@@ -165,7 +165,8 @@ impl Execution {
     pub(super) fn may_prepare(&mut self, id: NodeId) -> bool {
         let top = self.top_of(id);
         match self.stage_of(top) {
-            None | Some(Stage::Receiving) => true,
+            None => true,
+            Some(Stage::Receiving) if !self.has_limited_disk(id) => true,
             // Its slot may be another's by now.
             Some(Stage::Over) => {
                 self.flush_checkpoints();
@@ -174,6 +175,11 @@ impl Execution {
             }
             _ => self.await_turn(id),
         }
+    }
+
+    /// Its engine has room only for the commands that run. So it has files there only during its turn.
+    pub(super) fn has_limited_disk(&self, id: NodeId) -> bool {
+        self.needs_around(id).and_then(|needs| needs.disk) > Some(0)
     }
 
     /// Whether a command may start. If not, it is woken when that may have changed.

@@ -21,6 +21,16 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// About what a command can fill, and free again, between two looks. With less free, its failure doesn't count.
+    pub const DISK_RESERVE_BYTES: u64 = 1 << 30;
+
+    /// What a file system of its own takes of a host's disk, for an engine that asks for this `disk`. An inode for each block
+    /// takes a sixteenth.
+    pub fn own_disk_bytes(disk: u64) -> u64 {
+        let held = disk.saturating_add(Self::DISK_RESERVE_BYTES);
+        held.saturating_add(held / 8)
+    }
+
     /// To ask for 0 is to ask for nothing.
     pub fn of(needs: Needs) -> Self {
         let [cpus, memory, disk] = [needs.cpus, needs.memory, needs.disk].map(|asked| asked.filter(|&it| it > 0));
@@ -49,11 +59,12 @@ pub struct Usage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
     Memory = 71,
+    Processes = 72,
     Disk = 74,
 }
 
 impl Lack {
-    const ALL: [Self; 2] = [Self::Memory, Self::Disk];
+    const ALL: [Self; 3] = [Self::Memory, Self::Processes, Self::Disk];
     /// A host sets this for its engines. Others have nowhere else to go, and end the run.
     pub const MOVES_VARIABLE: &str = "OFFSHOOT_ON_HOST";
 
@@ -69,6 +80,7 @@ impl Lack {
     pub fn reason(self) -> &'static str {
         match self {
             Self::Memory => "its host ran out of memory",
+            Self::Processes => "its host ran out of processes",
             Self::Disk => "its host's scratch disk was full, or had less than the reserve of 1 GiB or its `disk` free",
         }
     }

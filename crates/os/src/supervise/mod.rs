@@ -36,11 +36,11 @@ pub use container::{
     ContainerPlan, Entrance, Libraries, SandboxHandle, become_container, become_sandbox, hides_lower_layers,
     loaded_libraries, open_beneath, run_inside,
 };
-pub use disk_use::{tree_disk_bytes, unnamed_disk_bytes};
+pub use disk_use::{rough_disk_bytes, sure_disk_bytes};
 pub use init::leave_an_init_behind;
 pub use lazy_files::{LazyFile, LazyMounts, LazySource, MountPlan, admit_others, bar_others, start_in_namespace};
 pub use listeners::{Listener, ServiceSign, listeners, sockets_of};
-pub use own_disk::mount_own_disk;
+pub use own_disk::{may_mount_own_disks, mount_own_disk};
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
 pub use rest::Rest;

@@ -3,14 +3,18 @@
 use std::io;
 use std::path::Path;
 
-/// Makes `folder`, and mounts one there that holds at least `bytes`. Only this thread and what it starts see it, and it is gone
+/// If so, [`mount_own_disk`] may still fail.
+pub fn may_mount_own_disks() -> bool {
+    crate::is_root_on_linux() && Path::new("/dev/loop-control").exists()
+}
+
+/// Makes `folder`, and mounts one there that takes `size` bytes. Only this thread and what it starts see it, and it is gone
 /// when they are. It takes root, `mkfs.ext4` and a loop device, and leaves `spared_bytes` free on the disk around it.
 #[cfg(target_os = "linux")]
-pub fn mount_own_disk(folder: &Path, bytes: u64, spared_bytes: u64) -> io::Result<()> {
+pub fn mount_own_disk(folder: &Path, size: u64, spared_bytes: u64) -> io::Result<()> {
     use rustix::mount::MountPropagationFlags;
     use std::process::{Command, Stdio};
-    // An inode for each block takes a sixteenth.
-    let (size, file) = (bytes.saturating_add(bytes / 8), folder.with_extension("ext4"));
+    let file = folder.with_extension("ext4");
     crate::create_private_dir(folder)?;
     if crate::free_disk_bytes(folder)? < size.saturating_add(spared_bytes) {
         return Err(io::ErrorKind::StorageFull.into());
@@ -40,6 +44,6 @@ pub fn mount_own_disk(folder: &Path, bytes: u64, spared_bytes: u64) -> io::Resul
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn mount_own_disk(_folder: &Path, _bytes: u64, _spared_bytes: u64) -> io::Result<()> {
+pub fn mount_own_disk(_folder: &Path, _size: u64, _spared_bytes: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }

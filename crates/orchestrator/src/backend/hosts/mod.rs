@@ -129,7 +129,7 @@ impl Hosts {
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
-            let Offer { name, tags, os, arch, amounts } = machine.offer.clone();
+            let Offer { name, tags, os, arch, amounts, .. } = machine.offer.clone();
             let state = HostState {
                 name,
                 state: state.into(),

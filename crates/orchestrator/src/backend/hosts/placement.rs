@@ -5,7 +5,7 @@ use crate::backend::Key;
 use crate::pace::Allowance;
 use crate::protocol::Session;
 use offshoot_fleet::is_among;
-use offshoot_graph::Needs;
+use offshoot_graph::{Limits, Needs};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,11 +30,15 @@ pub(crate) struct Offer {
     #[serde(default)]
     pub arch: String,
     pub amounts: Amounts,
+    /// It gives engines file systems of their own.
+    #[serde(default)]
+    pub has_own_disks: bool,
 }
 
 /// Engines, cores, bytes of memory, bytes of disk, and GPUs.
 pub(crate) type Amounts = [u64; 5];
 const CPUS: usize = 1;
+const DISK: usize = 3;
 const GPUS: usize = 4;
 
 fn sum(one: Amounts, other: Amounts) -> Amounts {
@@ -55,9 +59,15 @@ impl Offer {
         needs.gpus.unwrap_or(needs.gpu_count().min(self.amounts[GPUS]))
     }
 
-    /// An engine reserves only what it asks for.
+    /// What such an engine's own file system takes, if it gets one.
+    pub fn own_disk_for(&self, needs: &Needs) -> Option<u64> {
+        let asked = needs.disk.filter(|&bytes| self.has_own_disks && bytes > 0)?;
+        Some(Limits::own_disk_bytes(asked)).filter(|&bytes| bytes <= self.amounts[DISK])
+    }
+
     fn taken_by(&self, needs: &Needs) -> Amounts {
-        [Some(1), needs.cpus, needs.memory, needs.disk, Some(self.gpus_for(needs))].map(Option::unwrap_or_default)
+        let disk = self.own_disk_for(needs).or(needs.disk);
+        [Some(1), needs.cpus, needs.memory, disk, Some(self.gpus_for(needs))].map(Option::unwrap_or_default)
     }
 
     /// Whether the engine would fit if nothing else ran here.
@@ -378,6 +388,18 @@ mod tests {
 
     fn cpus(count: u64) -> Needs {
         Needs { cpus: Some(count), ..Needs::default() }
+    }
+
+    #[test]
+    fn a_host_reserves_what_an_engines_own_file_system_takes() {
+        let disk = |mib: u64| Needs { disk: Some(mib << 20), ..Needs::default() };
+        let amounts = [8, 8, 100, 12 << 30, 0];
+        for (has_own_disks, has_room) in [(false, true), (true, false)] {
+            let mut host = Machine::new(Offer { amounts, has_own_disks, ..Offer::default() });
+            (0..6).for_each(|engine| host.add(Key { session: Session(0), engine }, disk(10), &[]));
+            assert_eq!(host.offer.has_room(&disk(8 << 10), host.used), has_room);
+            assert!(host.offer.suits(&disk(12 << 10)) && host.offer.own_disk_for(&disk(12 << 10)).is_none());
+        }
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub enum Refusal {
     /// A process was killed because the machine, or a group above the allotment, had no more.
     HostMemory,
     Processes,
+    /// It was refused one, and isn't known to have reached its own limit.
+    HostProcesses,
 }
 
 /// A quick look, for any process. It is false if the file can't be read.

@@ -108,7 +108,11 @@ impl Cgroup {
         if self.read("memory", ["memory.oom_control", "memory.events"], "oom_kill ") > Some(0) {
             return Some(if allotment.has_run_out_of_memory() { Refusal::Memory } else { Refusal::HostMemory });
         }
-        (self.read("pids", ["pids.events"; 2], "max ") > Some(0)).then_some(Refusal::Processes)
+        let count = |file, key| self.read("pids", [file; 2], key);
+        // The refusals of groups above count there too. Linux has told the peak since 6.1.
+        let is_own = || count("pids.peak", "").or_else(|| count("pids.current", "")) >= count("pids.max", "");
+        (count("pids.events", "max ") > Some(0))
+            .then(|| if is_own() { Refusal::Processes } else { Refusal::HostProcesses })
     }
 
     /// The files that [`Self::refusal`] goes by, for [`crate::supervise::shows_no_refusal`].
