@@ -1,9 +1,8 @@
 # moved-file-counts-twice
 
-Status: open
+Status: fixed
 Class: B
 Group: 20
-Summary: `disk` is measured by a walk of the command's folders. A file that is moved meanwhile counts twice, and that one reading ends the run as `over_limit`, though the command never had over two thirds of its `disk`.
 
 - **Found by** a model.
 - **How it showed.** `disk` is measured by a walk of the command's folders. A file that is moved meanwhile counts twice, and
@@ -12,6 +11,5 @@ Summary: `disk` is measured by a walk of the command's folders. A file that is m
   crates/commands/src/attempt/meter.rs:125 acts on one reading.
 - **Elsewhere.** A whole tree that is moved from `TMPDIR` to the working folder, or a file whose other hard link is removed
   during the walk (read).
-- **Tried.** Nothing yet.
-- **A fix to try.** Count each large inode once, or confirm an excess with a second walk.
-- **Test.** `checks/open-bugs/tests/moved-file-counts-twice`, which is expected to fail.
+- **Fix.** An excess is measured again by two walks, and only the inodes that both find count. Those were all there at once.
+- **Test.** `checks/cases/moved-file-counts-twice`.

@@ -1,10 +1,10 @@
 # pipe-swap-hangs-read
 
-Status: open
+Status: fixed
 Class: B
 Group: 20
-Summary: A pipe that replaces a file between the look and the open is waited for. Open without blocking, and then look.
 
 - **Found by** a model, on 0.5.0.
 - **More** is in [file-replaced-by-pipe-hangs](file-replaced-by-pipe-hangs.md).
-- **Test.** None yet.
+- **Fix.** `offshoot_os::open_plain` opens without blocking, and then looks. The sources, a walk of a tree and a snapshot's hashing use it.
+- **Test.** `a_named_pipe_with_no_writer_is_refused_at_once`, in `crates/os`. The race itself was never seen.

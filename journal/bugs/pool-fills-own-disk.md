@@ -1,9 +1,8 @@
 # pool-fills-own-disk
 
-Status: open
+Status: fixed
 Class: B
 Group: 20
-Summary: On a host that runs as root, a pool's next item is laid out in the engine's own file system, which has room for only one. That takes it below the reserve, so each failing test counts as a full disk, and costs the engine, on a host with room to spare.
 
 - **Found by** a model.
 - **How it showed.** On a host that runs as root, a pool's next item is laid out in the engine's own file system, which has
@@ -13,6 +12,5 @@ Summary: On a host that runs as root, a pool's next item is laid out in the engi
   (crates/commands/src/attempt/disk.rs:26), so :93 finds it below the reserve (read).
 - **Elsewhere.** A `once` command would end the run as `over_limit`. With a `disk` of several GiB, the waiting item would
   take room that the running one needs (both read).
-- **Tried.** Nothing yet.
-- **A fix to try.** Leave room for the items that wait, or lay them out only if there is some.
-- **Test.** `checks/open-bugs/tests/pool-fills-own-disk`, which is expected to fail.
+- **Fix.** A command with a `disk` has files on its engine only during its turn. They are laid out once it has that, and removed before it passes it on. It costs such a pool the overlap of both with the next command.
+- **Test.** `checks/cases/pool-fills-own-disk`.
