@@ -30,13 +30,13 @@ mod threads;
 mod world;
 
 pub use check::{Check, Failure};
+pub use dice::Dice;
 pub use history::Learning;
 pub use scenario::{Hazard, Options, Plant, Timing, Weather};
 pub use story::{Conditions, Story};
 pub use threads::over_seeds;
 pub use world::{Host, Scene};
 
-use dice::Dice;
 use mangle::Survey;
 use scenario::Scenario;
 use serde::{Deserialize, Serialize};

@@ -144,7 +144,11 @@ impl Story {
         }
     }
 
-    fn tell_with(&self, seed: u64, script: impl FnOnce(&mut Scene<'_>)) {
+    /// The same with the order of events of this seed.
+    ///
+    /// # Panics
+    /// As [`Self::tell`].
+    pub fn tell_with(&self, seed: u64, script: impl FnOnce(&mut Scene<'_>)) {
         self.prepare(seed, true, |scenario, weather, tracer| {
             let mut tally = Tally::new();
             let mut scene = Scene::new(World::new(scenario, weather, tracer, &mut tally));

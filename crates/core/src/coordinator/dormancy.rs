@@ -73,6 +73,8 @@ pub(super) struct Dormancy {
     commit_due: Option<Time>,
     /// Whether the journal has had any token. Until then, those of results are kept from it.
     is_journalled: bool,
+    /// The wants for frozen `once` commands whose runners have yet to leave the roster, or are asked for by others.
+    early_wants: Vec<Want>,
     /// Until they are released. Any other engine's runner has the engine's own id.
     woken: BTreeMap<EngineId, RunnerId>,
     /// Those that the journal has yet to be told of.
@@ -326,6 +328,11 @@ impl Coordinator {
         self.discard_runners(&useless);
         self.commit_tokens();
         self.recall_claims();
+        for want in std::mem::take(&mut self.dormancy.early_wants) {
+            if self.wanters.contains_key(&want.id) {
+                self.ask_once_sure(want);
+            }
+        }
     }
 
     /// Nothing that has started so far will ever thaw.
@@ -411,15 +418,19 @@ impl Coordinator {
 
     /// Passes a want on, with its runner only if that is still worth a wait.
     pub(super) fn ask_broker(&mut self, want: Want) {
-        let Some(runner) = want.dormant.filter(|&runner| self.dormancy.has_tokens(runner) && self.is_away(runner))
-        else {
+        let Some(runner) = want.dormant.filter(|&runner| self.dormancy.has_tokens(runner)) else {
             return self.broker.want(self.now, want);
         };
-        // It may fall dormant only when its lease ends, but no other attempt could start before that either.
         let Runner { engine, tokens, .. } = &self.dormancy.runners[&runner];
-        let is_there = |place: Path| tokens.values().any(|known| known.token.place == place);
+        let is_there = |place: &Path| tokens.values().any(|known| known.token.place == *place);
         // Any other engine could only fail the run.
-        let is_needed = self.irreplaceable_commands().any(|path| is_there(without_keys(path)));
+        let needed = Vec::from_iter(self.irreplaceable_commands().map(|it| without_keys(it)).filter(is_there));
+        if !self.is_away(runner) {
+            let is_early = needed.iter().any(|place| place.starts_with(&without_keys(&want.path)));
+            return if is_early { self.dormancy.early_wants.push(want) } else { self.broker.want(self.now, want) };
+        }
+        // It may fall dormant only when its lease ends, but no other attempt could start before that either.
+        let is_needed = !needed.is_empty();
         let patience =
             self.orphans.time_left(*engine, self.now) + if is_needed { DORMANCY_MAX } else { self.settings.lease / 2 };
         let engine = self.broker.want_runner(self.now, want, runner, patience);

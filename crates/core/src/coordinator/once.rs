@@ -150,7 +150,8 @@ impl Coordinator {
             // The refusal of that one would stop this one half-way.
             let cut_off = || once.named().filter(|it| !once.started_here.contains(it.0) && !is_allowed(it.1));
             let lost = cut_off().find(|(other, _)| !self.dormancy.has_token_at(other));
-            if lost.is_none() && cut_off().next().is_some() {
+            let is_frozen = |(other, engine)| !self.members.contains_key(engine) && self.dormancy.has_token_at(other);
+            if lost.is_none() && (cut_off().next().is_some() || once.running.iter().any(is_frozen)) {
                 return self.once.put_off.push((from, id));
             }
             lost.map(|(_, other)| (other.as_str(), CUT_OFF))

@@ -8,6 +8,8 @@ use super::outgrowing;
 use super::queueing::has_input;
 use super::scope::Site;
 use super::{Consumer, Execution, NodeId, Parent, Producer, State};
+use crate::Kept;
+use crate::checkpoints::Keepsake;
 use crate::checkpoints::{Checkpoint, Update};
 use crate::placement::{Event, HandOffId, Home, PoolId, PoolLifetime, PoolUse, Remnant, Subgraph};
 use crate::plan::{Contents, Plan, PlanId};
@@ -72,6 +74,7 @@ impl Execution {
             is_unending: self.is_unending_user(id),
             leaders: self.leaders_of(id),
             dormant: self.dormant_runner(id),
+            has_dormant_once: self.has_dormant_once(id, body),
             may_queue: self.may_queue(id),
             has_input: has_input(self, id),
             may_race: self.may_race(id),
@@ -318,7 +321,10 @@ impl Execution {
             ToOwner::Aligned { checkpoint, .. } => self.checkpoint_scope(id, Arc::unwrap_or_clone(checkpoint)),
             ToOwner::Commit(commit) => self.pass_commit(node.frame, Some(id), commit),
             ToOwner::Keepsake(keepsake) => {
-                self.placement.note_keepsake(hand_off, &keepsake);
+                if let Keepsake::Token(token, Kept::Process) = &keepsake {
+                    let body = self.scope(id).body;
+                    self.placement.note_token(hand_off, token, self.is_of_once(id, body, token));
+                }
                 self.pass_keepsake(id, keepsake);
             }
             ToOwner::Failures { path, count } => self.pass_failures(id, path, count),

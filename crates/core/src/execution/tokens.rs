@@ -2,7 +2,8 @@
 //! and passes new ones up at once.
 
 use super::{Event, Execution, FrameId, NodeId, Parent};
-use crate::checkpoints::{Cut, Keepsake, Path, Seam, Seams, Token, Tokens};
+use crate::checkpoints::{Cut, Keepsake, Path, Seam, Seams, Territory, Token, Tokens};
+use crate::plan::{Contents, PlanId};
 use crate::wire::ToOwner;
 use crate::{Action, CommandOrder, TapeOrder, TokenId};
 use offshoot_fleet::RunnerId;
@@ -52,6 +53,19 @@ impl Execution {
     /// A result that was made for this engine is wanted again because its runner is gone, unless this engine stood still.
     pub(super) fn dormant_runner(&self, id: NodeId) -> Option<RunnerId> {
         self.tokens_around(id)?.runner_of(&self.node_path(id), self.placement.has_stood_still())
+    }
+
+    /// Whether a `once` or `live` command is among what a scope has left on its [runner](Self::dormant_runner).
+    pub(super) fn has_dormant_once(&self, id: NodeId, body: PlanId) -> bool {
+        let (Some(tokens), Some(runner)) = (self.tokens_around(id), self.dormant_runner(id)) else { return false };
+        tokens.under(&self.node_path(id)).any(|it| it.id.runner == runner && self.is_of_once(id, body, it))
+    }
+
+    /// For a token inside a scope.
+    pub(super) fn is_of_once(&self, id: NodeId, body: PlanId, token: &Token) -> bool {
+        let step = || Territory::new(&self.plans, body, &self.node_path(id)).step(&token.place);
+        self.nodes[id].step().contents.has(Contents::ONCE)
+            && step().is_ok_and(|(_, it)| it.contents.has(Contents::ONCE))
     }
 
     pub(super) fn pass_seams(&mut self, id: NodeId, seams: Vec<Seam>) {

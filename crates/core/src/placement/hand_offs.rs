@@ -59,6 +59,8 @@ pub(crate) struct Subgraph {
     pub nests: bool,
     /// Where its own commands may lie dormant.
     pub dormant: Option<RunnerId>,
+    /// Whether one of those is `once` or `live`.
+    pub has_dormant_once: bool,
 }
 
 /// Where a subgraph is meant to run.

@@ -255,7 +255,7 @@ impl Placement {
         loop {
             let pool = &self.pools[id];
             let expected = pool.wants.len().saturating_mul(pool.usage.slots).min(pool.spare_width());
-            let is_due = pool.waiting.len() > expected && !self.awaits_lane(pool);
+            let is_due = pool.waiting.len() > expected && !self.awaits_lane(pool) && !pool.awaiting.has_frozen_once();
             let Some(next) = is_due.then(|| self.next_to_queue(pool)).flatten() else {
                 return;
             };

@@ -8,6 +8,7 @@
 mod admission;
 mod berths;
 mod choking;
+mod displacing;
 mod enlarging;
 mod giving_way;
 mod guests;
@@ -175,6 +176,7 @@ pub(crate) struct Placement {
     service: holders::Service,
     giving_way: giving_way::GivingWay,
     choking: choking::Choking,
+    displacements: displacing::Displacements,
     outlook_due: Option<Time>,
     first_held: passing::FirstHeld,
 }
@@ -216,6 +218,7 @@ impl Placement {
             service: holders::Service::Working,
             giving_way: Default::default(),
             choking: Default::default(),
+            displacements: Default::default(),
             outlook_due: None,
             first_held: Default::default(),
         }

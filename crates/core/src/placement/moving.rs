@@ -98,6 +98,7 @@ impl Placement {
 
     pub fn on_frozen(&mut self, freeze: u64) {
         self.events.extend(self.freezes.get(&freeze).map(|&id| Event::MayMove(id)));
+        self.displace_if_asked(freeze);
     }
 
     /// It takes two calls. Between them the old place is dropped, with the engines below it, which must be released

@@ -89,7 +89,7 @@ pub(super) struct Pool {
     /// Those that wait for their inputs first. See [`super::admission`].
     pub early: BTreeSet<(Vec<u64>, HandOffId)>,
     /// Those of both that wait for a dormant runner.
-    pub awaiting: BTreeMap<HandOffId, super::waking::Patience>,
+    pub awaiting: super::waking::Awaiting,
     /// Whether it is worth looking for a reader whose input is being made again.
     pub may_have_lost_inputs: bool,
     pub wants: Vec<Request>,
@@ -235,7 +235,7 @@ impl Placement {
             members,
             waiting,
             early: BTreeSet::new(),
-            awaiting: BTreeMap::new(),
+            awaiting: Default::default(),
             may_have_lost_inputs: false,
             wants,
             has_varied_needs,
@@ -314,7 +314,7 @@ impl Placement {
         for pool in self.pools.values_mut().filter(|pool| pool.thrift.spared_until <= self.now) {
             let is_of_use =
                 |member: &Member| pool.waiting.iter().any(|&(_, it)| pool.fits(member, &self.hand_offs[it].pool_needs));
-            let unused = pool.members.idle().filter(|(_, member)| !is_of_use(member));
+            let unused = pool.members.idle().filter(|(_, it)| !is_of_use(it) && !pool.awaiting.insists_on(it.woken));
             for engine in Vec::from_iter(unused.map(|(engine, _)| engine)) {
                 pool.members.remove(engine);
                 idle.push(engine);
@@ -457,6 +457,7 @@ impl Placement {
             let ((hand_off, engine), lane) = (self.match_berths(id, hand_off, engine), self.outbox.new_id());
             self.enter_lane(id, hand_off, engine, lane);
         }
+        self.clear_slots_for_frozen(id);
         self.watch_outlook(id);
         self.place_before_returning(id);
         self.serve_early_users(id);
@@ -540,7 +541,7 @@ impl Placement {
         // A required request that was made for a later item would wait behind steps that need this one.
         let is_served =
             || pool.wants.iter().any(|it| it.serves(&self.hand_offs[hand_off].subgraph, pool.usage.is_unordered));
-        let mut essential = staying == 0 && !pool.waiting.is_empty() && !is_served();
+        let mut essential = !pool.is_sure_of_engine() && !pool.waiting.is_empty() && !is_served();
         let unstarted = (pool.waiting.len() + pool.members.totals().queued).min(pool.spare_width());
         let placeless = (unstarted + stranded.len()).saturating_sub(pool.free_slots());
         let foreseen = pool.items.saturating_add(pool.usage.foreseen).min(pool.usage.width).saturating_sub(staying);
@@ -549,7 +550,8 @@ impl Placement {
         let goal = placeless.max(foreseen).min(room);
         let outranked = || {
             let least_missed = pool.wants.iter().rposition(|request| request.dormant.is_none());
-            let last = pool.wants.len().checked_sub(1).filter(|_| pool.wants.len() >= pool.usage.size);
+            let last = pool.wants.iter().rposition(|request| !pool.awaiting.insists_on(request.dormant));
+            let last = last.filter(|_| pool.wants.len() >= pool.usage.size);
             pool.wants.iter().position(|request| !request.optional).or(least_missed).or(last)
         };
         let replaced = essential.then(outranked).flatten().map(|at| pool.wants.remove(at));
@@ -577,7 +579,7 @@ impl Placement {
         pool.insisting.take_if(|&mut it| !waiting.clone().any(|other| other == it));
         let waiting = pool.insisting.into_iter().chain(waiting.filter(|&it| Some(it) != pool.insisting));
         let items: Vec<_> = stranded.into_iter().chain(waiting).take(size.saturating_mul(slots)).collect();
-        let mut unclaimed = std::mem::take(&mut pool.wants);
+        let mut unclaimed = Vec::from_iter(pool.wants.extract_if(.., |request| !pool.awaiting.has(request.dormant)));
         let mut claimed = BTreeMap::<Needs, usize>::new();
         for hand_off in items {
             let (pool, needs) = (&self.pools[id], self.hand_offs[hand_off].pool_needs.clone());
@@ -600,7 +602,9 @@ impl Placement {
                     self.request(id, hand_off, optional)
                 }
                 None => {
-                    let idle = pool.staying().find(|(_, it)| it.running.is_empty() && !claimed.contains_key(&it.needs));
+                    let idle = pool.staying().find(|(_, it)| {
+                        it.running.is_empty() && !claimed.contains_key(&it.needs) && !pool.awaiting.has(it.woken)
+                    });
                     match (idle.map(|(&engine, _)| engine), unclaimed.is_empty()) {
                         (Some(engine), _) => {
                             self.pools[id].members.remove(engine);
@@ -639,14 +643,17 @@ impl Placement {
         pool.thrift.note_demand(self.now, pool.usage.size.min(users as usize), pool.turn_length);
         // A request that the run can't do without must not outlive the item that made it so.
         let among = ..if unneeded { pool.wants.len() } else { 0 };
-        let wants = Vec::from_iter(pool.wants.extract_if(among, |request| no_more_items || !request.optional));
+        let may_go = |it: &mut Request| (no_more_items || !it.optional) && !pool.awaiting.insists_on(it.dormant);
+        let wants = Vec::from_iter(pool.wants.extract_if(among, may_go));
         let idle = match is_wanted || no_more_items {
             true => Vec::from_iter(pool.members.idle()),
             false => Vec::from_iter(pool.members.shedding().filter(|(_, member)| member.running.is_empty())),
         };
         let idle = idle.into_iter().filter(|(_, member)| {
             let mut is_surplus = || no_more_items && member.is_staying() && !std::mem::take(&mut keeps_one);
-            member.leaving || member.is_retiring || is_wanted || is_surplus()
+            member.leaving
+                || member.is_retiring
+                || !pool.awaiting.insists_on(member.woken) && (is_wanted || is_surplus())
         });
         let idle: Vec<EngineId> = idle.map(|(engine, _)| engine).collect();
         idle.iter().for_each(|&engine| _ = pool.members.remove(engine));

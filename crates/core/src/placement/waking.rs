@@ -2,23 +2,52 @@
 //!
 //! One with an engine to itself only names that runner in its want. A pool asks for each runner that its items await,
 //! and gives them no other engine, until that runner has failed to come or their patience ends.
+//!
+//! An item with a frozen `once` or `live` command *insists*, since any other engine could only fail the run. Its runner is
+//! asked for even at the pool's size, and again if it is let go. No other request takes that one's place, but other items
+//! may use the runner meanwhile. It then [gets a slot](super::displacing) there.
 
 use super::hand_offs::{HandOff, Site};
 use super::members::Member;
 use super::pools::Pool;
 use super::{HandOffId, Home, Placement, PoolId};
-use crate::checkpoints::{Keepsake, without_keys};
-use crate::{DORMANCY_MAX, EngineId, Kept, Time};
+use crate::checkpoints::{Token, without_keys};
+use crate::{DORMANCY_MAX, EngineId, Time};
 use offshoot_fleet::RunnerId;
+use std::collections::BTreeMap;
 
 /// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
 const PATIENCE_LEASES: u32 = 2;
 
 #[derive(Debug)]
-pub(super) struct Patience {
+struct Patience {
+    runner: RunnerId,
+    insists: bool,
     until: Time,
     /// A request that an earlier item's has displaced isn't made again, or the two would take turns for ever.
     has_asked: bool,
+}
+
+/// The items of a pool that wait for a runner.
+#[derive(Debug, Default)]
+pub(super) struct Awaiting(BTreeMap<HandOffId, Patience>);
+
+impl Awaiting {
+    pub fn has(&self, runner: Option<RunnerId>) -> bool {
+        runner.is_some_and(|runner| self.0.values().any(|it| it.runner == runner))
+    }
+
+    pub fn insists_on(&self, runner: Option<RunnerId>) -> bool {
+        runner.is_some_and(|runner| self.insisting().any(|(_, other)| other == runner))
+    }
+
+    pub fn insisting(&self) -> impl Iterator<Item = (HandOffId, RunnerId)> {
+        self.0.iter().filter(|(_, it)| it.insists).map(|(&id, it)| (id, it.runner))
+    }
+
+    pub fn has_frozen_once(&self) -> bool {
+        self.insisting().next().is_some()
+    }
 }
 
 impl Member {
@@ -32,18 +61,33 @@ impl Pool {
         self.members.values().any(|member| member.woken == Some(runner))
     }
 
+    /// Whether it has one, or can't do without a frozen command's runner, which has its place already.
+    pub(super) fn is_sure_of_engine(&self) -> bool {
+        self.members.totals().staying > 0
+            || self.wants.iter().any(|it| !it.optional && self.awaiting.insists_on(it.dormant))
+    }
+
+    /// The one that is least missed, if the runners of frozen commands take it over its size.
+    fn surplus_request(&self) -> Option<usize> {
+        if self.members.totals().staying + self.wants.len() <= self.usage.size || !self.awaiting.has_frozen_once() {
+            return None;
+        }
+        let others = self.wants.iter().enumerate().filter(|(_, it)| !self.awaiting.insists_on(it.dormant));
+        let others = others.filter(|(_, it)| it.optional || self.is_sure_of_engine());
+        others.max_by_key(|(_, it)| (it.dormant.is_none(), it.optional)).map(|(at, _)| at)
+    }
+
     fn has_or_wants(&self, runner: RunnerId) -> bool {
         self.has(runner) || self.wants.iter().any(|request| request.dormant == Some(runner))
     }
 }
 
 impl Placement {
-    /// It comes from the hand-off's delegate, or from below it.
-    pub fn note_keepsake(&mut self, id: HandOffId, keepsake: &Keepsake) {
+    /// Of a command that would be frozen. It comes from the hand-off's delegate, or from below it.
+    pub fn note_token(&mut self, id: HandOffId, token: &Token, is_of_once: bool) {
         let subgraph = &mut self.hand_offs[id].subgraph;
-        if let Keepsake::Token(token, Kept::Process) = keepsake
-            && token.hand_off_length == without_keys(&subgraph.path).len()
-        {
+        if token.hand_off_length == without_keys(&subgraph.path).len() {
+            subgraph.has_dormant_once |= is_of_once;
             subgraph.dormant = Some(token.id.runner);
         }
     }
@@ -74,7 +118,8 @@ impl Placement {
             if patience.is_zero() {
                 self.hand_offs[id].awaited = None;
             } else {
-                self.pools[pool].awaiting.insert(id, Patience { until: self.now + patience, has_asked: false });
+                let (until, insists) = (self.now + patience, self.hand_offs[id].subgraph.has_dormant_once);
+                self.pools[pool].awaiting.0.insert(id, Patience { runner, insists, until, has_asked: false });
             }
         }
     }
@@ -96,7 +141,7 @@ impl Placement {
 
     pub(super) fn stop_awaiting_runner(&mut self, id: HandOffId) {
         if let (Some(_), &Home::Pool(pool)) = (self.hand_offs[id].awaited.take(), &self.hand_offs[id].home) {
-            self.pools[pool].awaiting.remove(&id);
+            self.pools[pool].awaiting.0.remove(&id);
         }
     }
 
@@ -107,12 +152,12 @@ impl Placement {
 
     /// Another engine has come in that runner's place.
     pub(super) fn give_up_runner(&mut self, id: PoolId, runner: RunnerId) {
-        let items = self.pools[id].awaiting.keys().copied().filter(|&it| self.hand_offs[it].awaited == Some(runner));
+        let items = self.pools[id].awaiting.0.keys().copied().filter(|&it| self.hand_offs[it].awaited == Some(runner));
         Vec::from_iter(items).into_iter().for_each(|item| self.stop_awaiting_runner(item));
     }
 
     pub(super) fn end_long_waits_for_runners(&mut self) {
-        let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.iter().map(move |item| (id, item)));
+        let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.0.iter().map(move |item| (id, item)));
         let is_over = |&(id, (&item, patience)): &(PoolId, (&HandOffId, &Patience))| {
             patience.until <= self.now
                 && (patience.until + DORMANCY_MAX <= self.now || !self.is_runner_at_work(id, item))
@@ -121,6 +166,9 @@ impl Placement {
             self.stop_awaiting_runner(item);
             self.review_pool(id);
         }
+        let insisting = self.pools.iter().filter(|(_, pool)| pool.awaiting.has_frozen_once()).map(|(id, _)| id);
+        Vec::from_iter(insisting).into_iter().for_each(|id| self.review_pool(id));
+        self.review_displacements();
     }
 
     /// On another item. That is worth waiting for, since all that rests on this one would run again with it.
@@ -132,7 +180,7 @@ impl Placement {
     /// The most urgent first.
     fn items_awaiting(&self, pool: &Pool) -> Vec<HandOffId> {
         let is_waiting = |&id: &HandOffId| matches!(self.hand_offs[id].site, Site::Nowhere);
-        let mut items = Vec::from_iter(pool.awaiting.keys().copied().filter(is_waiting));
+        let mut items = Vec::from_iter(pool.awaiting.0.keys().copied().filter(is_waiting));
         items.sort_by_key(|&id| &self.hand_offs[id].subgraph.items);
         items
     }
@@ -140,19 +188,43 @@ impl Placement {
     pub(super) fn ask_for_runners(&mut self, id: PoolId) {
         for item in self.items_awaiting(&self.pools[id]) {
             let pool = &mut self.pools[id];
-            let has_asked = pool.awaiting.get_mut(&item).is_some_and(|it| std::mem::replace(&mut it.has_asked, true));
-            if self.hand_offs[item].awaited.is_some_and(|runner| pool.has_or_wants(runner)) {
+            let has_asked = pool.awaiting.0.get_mut(&item).is_some_and(|it| std::mem::replace(&mut it.has_asked, true));
+            let runner = self.hand_offs[item].awaited;
+            if runner.is_some_and(|runner| pool.has_or_wants(runner)) {
                 continue;
             }
             let pool = &self.pools[id];
+            if pool.awaiting.insists_on(runner) {
+                let request = self.request(id, item, pool.is_sure_of_engine());
+                self.pools[id].wants.push(request);
+                continue;
+            }
             let is_first =
                 pool.staying().next().is_none() && pool.wants.is_empty() && self.first_waiting(pool) == Some(item);
-            if !has_asked && !pool.is_mixed() && self.make_room_for_runner(id) {
+            if !has_asked && self.make_room_for_runner(id) {
                 let request = self.request(id, item, !is_first);
                 self.pools[id].wants.push(request);
             } else {
                 self.stop_awaiting_runner(item);
             }
+        }
+        self.keep_to_size(id);
+    }
+
+    /// What is over the pool's size for the sake of frozen commands is taken from its other requests, and then its engines.
+    fn keep_to_size(&mut self, id: PoolId) {
+        while let Some(at) = self.pools[id].surplus_request() {
+            let want = self.pools[id].wants.remove(at).want;
+            self.unwant(want);
+        }
+        let pool = &mut self.pools[id];
+        while pool.members.totals().staying > pool.usage.size {
+            let has_once =
+                |member: &Member| member.running.iter().any(|&it| self.hand_offs[it].subgraph.has_dormant_once);
+            let others = pool.staying().filter(|(_, it)| !pool.awaiting.insists_on(it.woken));
+            let spare = others.min_by_key(|(_, it)| (has_once(it), pool.awaiting.has(it.woken), it.running.len()));
+            let Some((&engine, _)) = spare else { return };
+            pool.members.edit(engine, |member| member.is_retiring = true);
         }
     }
 

@@ -72,6 +72,9 @@ impl Contents {
     /// Only of a graph's input: an `each` around the graph waits for its end, so a reader that stops needn't.
     pub const WITNESSED: Self = Self(1 << 33);
 
+    /// A `repeatable` command, whose attempts no stamp tells apart. Of a wire: a part of it comes from one.
+    pub const REPEATABLE: Self = Self(1 << 34);
+
     /// A command with `shared`.
     pub const SHARED: Self = Self(1 << 12);
 
@@ -214,6 +217,7 @@ impl<'a> Inventory<'a> {
                 // A hit may be followed by a miss.
                 .with(Contents::UNREPEATABLE.with(Contents::CACHED, true), command.is_cached() || command.is_reused)
                 .with(Contents::ONCE, command.has(Once))
+                .with(Contents::REPEATABLE, command.has(Repeatable) && !command.has(Once))
                 .with(Contents::KEEPS_GOING, command.on_failure == OnFailure::KeepGoing)
                 .with(Contents::EXCLUSIVE, !command.has(Duplicate))
                 .with(Contents::UNCHECKED, command.may_be_unchecked())

@@ -13,7 +13,7 @@ pub(super) fn of_outputs(node: &Node, own: Contents, wires: &[Wire]) -> Contents
     let is_endless = own.has(C::LIVE.with(C::ENDLESS, true)) || inputs.has(C::ENDLESS);
     let is_revocable = own.has(C::RETRIES.with(C::TAKES_BACK, true)) || inputs.has(C::REVOCABLE);
     // A command sees to its own inputs.
-    let passed = C::REJECTS.with(C::SEARCH, true);
+    let passed = C::REJECTS.with(C::SEARCH, true).with(C::REPEATABLE, true);
     own.with(inputs, !matches!(node.op, Op::Command(_)))
         .only(passed)
         .with(C::POOLED, is_pooled)

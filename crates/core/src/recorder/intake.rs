@@ -25,7 +25,7 @@ impl Prefix {
         if self.length > start.offset {
             let reached = if self.length == end.offset { end } else { pieces.iter().fold(start, Pos::after) };
             (self.digest, self.last) = (Some(reached.digest), end.rests_on());
-            self.first.get_or_insert(self.last);
+            self.first.get_or_insert(end.mark);
         }
     }
 }

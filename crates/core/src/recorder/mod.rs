@@ -11,7 +11,7 @@ mod tape;
 use crate::checkpoints::Pos;
 use crate::{CommandOrder, Input, TapeNews, TapeOrder, Time, TokenId};
 use offshoot_fleet::RunnerId;
-use offshoot_graph::{CommandEvent, CommandOutcome, CommandSpec, Piece};
+use offshoot_graph::{CommandEvent, CommandSpec, Piece};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use tape::Tape;
 
@@ -245,7 +245,7 @@ impl Recorder {
                 CommandEvent::Output { pieces, .. } if tape.is_whole() && size_of_clip(pieces) <= room => {
                     self.drop_results_while(|it| it.taped_bytes + size_of_clip(pieces) > bytes_max);
                 }
-                CommandEvent::Finished(CommandOutcome::Accepted(_)) => self.offer_result(now, attempt),
+                CommandEvent::Finished(outcome) if tape.keeps(outcome) => self.offer_result(now, attempt),
                 _ => {}
             }
             let room = room.min(bytes_max.saturating_sub(self.taped_bytes));
@@ -257,7 +257,7 @@ impl Recorder {
         }
     }
 
-    /// For an attempt that has just succeeded.
+    /// For an attempt that has just ended, in a way that is kept.
     fn offer_result(&mut self, now: Time, attempt: u64) {
         self.drop_results_while(|it| it.results.len() >= it.limits.results_max);
         let Some(tape) = self.tapes.get(&attempt) else { return };
@@ -340,6 +340,7 @@ fn tell(news: TapeNews, out: &mut Actions) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use offshoot_graph::CommandOutcome;
 
     #[test]
     fn an_attempt_is_ready_only_once_the_frozen_one_that_it_replaces_is_gone() {

@@ -69,6 +69,8 @@ pub(super) struct Tape {
     /// As in the present core's [`CommandSpec`].
     reports_exit: bool,
     salvage: bool,
+    /// Whether it is `once` or `live`.
+    runs_once: bool,
     /// All that it prints is then wanted, although it ends as lost.
     is_interrupted: bool,
 }
@@ -110,6 +112,7 @@ impl Tape {
             outcome: None,
             reports_exit: spec.reports_exit,
             salvage: spec.salvage || spec.live,
+            runs_once: spec.once || spec.live,
             is_interrupted: false,
         }
     }
@@ -258,15 +261,28 @@ impl Tape {
         self.outcome.is_some()
     }
 
-    /// No failure is kept for a later core: it may have been counted, and `resume` tries it again anyway.
     fn has_failed(&self) -> bool {
         self.outcome.as_ref().is_some_and(|outcome| !matches!(outcome, CommandOutcome::Accepted(_)))
+    }
+
+    /// Whether a later core should hear of this outcome. A failure may have been counted, and `resume` tries it again
+    /// anyway, but for that of a `once` or `live` command.
+    pub fn keeps(&self, outcome: &CommandOutcome) -> bool {
+        match outcome {
+            CommandOutcome::Accepted(_) => true,
+            CommandOutcome::Lost | CommandOutcome::Killed => false,
+            _ => self.runs_once,
+        }
+    }
+
+    fn has_ended_in_vain(&self) -> bool {
+        self.outcome.as_ref().is_some_and(|outcome| !self.keeps(outcome))
     }
 
     pub fn on_orphaned(&mut self, now: Time, out: &mut Actions) {
         let since = if let Stage::Dormant { since } | Stage::Matching { since, .. } = self.stage { since } else { now };
         self.lie_dormant(since);
-        if self.token.is_none() || self.has_failed() {
+        if self.token.is_none() || self.has_ended_in_vain() {
             return self.discard(out);
         }
         out.push_back(RecorderAction::Freeze { attempt: self.attempt });
@@ -428,7 +444,7 @@ impl Tape {
             }
             CommandEvent::Finished(outcome) => {
                 self.outcome = Some(outcome);
-                return if self.has_failed() && !is_news { self.discard(out) } else { self.serve(now, out) };
+                return if self.has_ended_in_vain() && !is_news { self.discard(out) } else { self.serve(now, out) };
             }
         }
         if is_news {
@@ -487,7 +503,7 @@ impl Tape {
         if gives_output && !self.outputs.iter().all(Reel::is_drained) {
             return;
         }
-        if self.token.is_none() || self.has_failed() {
+        if self.token.is_none() || self.has_ended_in_vain() {
             return self.end_as(outcome, out);
         }
         self.report(CommandEvent::Finished(outcome), out);

@@ -33,6 +33,12 @@ impl Journal {
         (self.orders, self.commit, self.busy) = (VecDeque::new(), None, false);
     }
 
+    pub fn is_saving_claim(&self) -> bool {
+        self.orders
+            .iter()
+            .any(|it| matches!(it, JournalOrder::Commit { record, .. } if offshoot_core::is_claim(record)))
+    }
+
     pub fn lose_power(&mut self, dice: &mut Dice) {
         self.records.truncate(dice.range(self.synced as u64..=self.records.len() as u64) as usize);
     }

@@ -186,6 +186,11 @@ impl<'a> Scene<'a> {
         self.world.tally.get(what).copied().unwrap_or(0)
     }
 
+    /// Whether the journal has yet to take up a claim.
+    pub fn is_saving_claim(&self) -> bool {
+        self.world.journal.is_saving_claim()
+    }
+
     pub fn is_over(&self) -> bool {
         self.is_over
     }

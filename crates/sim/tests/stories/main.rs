@@ -16,6 +16,7 @@ mod engines;
 mod feeding;
 mod fetching_ahead;
 mod following;
+mod frozen_once;
 mod giving_way;
 mod gpus;
 mod guessing;

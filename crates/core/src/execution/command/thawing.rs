@@ -107,8 +107,11 @@ impl Execution {
         if self.command(id).thawing.is_recorded {
             let mut pos = self.streams.pos(self.nodes[id].inputs()[input]);
             if self.goes_by_provenance(id, input) {
-                let attempts = Stamp::of(&pos.provenance.partial());
-                (pos.mark, pos.stamp) = (attempts, attempts);
+                pos.stamp = pos.rests_on().and(Stamp::of(&pos.provenance.partial()));
+                // How many attempts the first piece names is down to timing, if there are others beside the stamped ones.
+                if pos.mark == Stamp::default() {
+                    pos.mark = pos.stamp;
+                }
             }
             self.order(id, CommandOrder::Tape(TapeOrder::Stamp { input, stamp: InputStamp(pos) }));
         }
@@ -120,7 +123,8 @@ impl Execution {
         let node = &self.nodes[id];
         let wire = &node.plan.wires[node.step().node.inputs[input] as usize];
         let is_live = wire.risks.has(Contents::ENDLESS) && !wire.risks.has(Contents::STDIN);
-        !wire.nondeterministic && !is_live && !node.step().contents.has(Contents::ONCE)
+        (wire.risks.has(Contents::REPEATABLE) || !wire.nondeterministic && !is_live)
+            && !node.step().contents.has(Contents::ONCE)
     }
 
     pub fn on_tape_news(&mut self, news: TapeNews) {
