@@ -26,7 +26,7 @@ END
     timeout 40 "$OFFSHOOT" submit --resume "$id" --wait > /dev/null 2> log; rc=$?
     # A release that asks about the output first must still compare it.
     if grep -q 'may have been saved since' log; then
-        timeout 40 "$OFFSHOOT" submit --resume "$id" --again saved --wait > /dev/null 2> log; rc=$?
+        timeout 40 "$OFFSHOOT" submit --resume "$id" --again output:saved --wait > /dev/null 2> log; rc=$?
     fi
     stop
 }
