@@ -51,6 +51,8 @@ pub struct Folder {
 pub struct Outlasted {
     pub ending: Option<Outcome>,
     pub holds_run: bool,
+    /// How the run's last root has ended, if that was only in order to wait.
+    pub parking: Option<Outcome>,
 }
 
 pub trait Driver {

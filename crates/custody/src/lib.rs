@@ -24,6 +24,6 @@ pub use driver::{Change, Driver, Folder, Outlasted, Service, StartMode};
 pub use hold::{Answer, Certainty, Hold, LOOK_PATIENCE, LOOK_PERIOD, LOOKS_MAX, SIGN_AGE_MAX, Word};
 pub use lineage::{BY_HAND, Bucket, Heir, Lineage, TAKEN_OVER};
 pub use pulse::{PULSE_LIFE, Pulse, Sightings, Silence};
-pub use supervision::supervise;
+pub use supervision::{RETRY_PAUSE, supervise};
 pub use verdict::{Cause, Facts, Lack, NEVER_STARTED, Refusal, RootEnd, RootEnding};
 pub use witness::{SILENCE_MAX, Witness};

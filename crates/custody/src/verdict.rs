@@ -45,6 +45,10 @@ pub enum RootEnd {
     Gone,
     /// With its replica.
     Silent,
+    /// It has ended in order to wait, in an earlier term that didn't get to note that.
+    Parked(Box<Outcome>),
+    /// No host has taken it within the run's deadline.
+    Unplaced(String),
     /// It couldn't be started this time.
     Unstarted(String, Option<Lack>),
     /// None ever could be.
@@ -61,7 +65,8 @@ pub enum Lack {
 impl RootEnd {
     pub(crate) fn describe(self) -> String {
         match self {
-            Self::Exited(how) | Self::Unstarted(how, _) | Self::Barred(how) => how,
+            Self::Exited(how) | Self::Unstarted(how, _) | Self::Barred(how) | Self::Unplaced(how) => how,
+            Self::Parked(outcome) => outcome.message,
             Self::NeverStarted => NEVER_STARTED.into(),
             Self::Gone => "it was gone when the service started".into(),
             Self::Silent => "it and its replica fell silent".into(),

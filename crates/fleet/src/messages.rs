@@ -124,13 +124,13 @@ pub enum Notice {
         among: Needs,
         /// Those of the run's own that hold what it lacks, if not all `among` these do. It is said again when they change.
         holders: Option<BTreeSet<EngineId>>,
-        /// The wait doesn't count toward the deadline: a pool is giving way to it, or a higher priority of its team has the places.
-        is_excused: bool,
         /// So many runs go first that a run with no engine had better wait without a root.
         is_far: bool,
     },
     /// It will not start, or the orchestrator has lost track of it. Unless `permanent`, another request may succeed.
     Refused { engine: EngineId, reason: String, permanent: bool },
+    /// It is refused for now, like so many runs before this one that a run with no engine had better wait without a root.
+    TurnedAway { engine: EngineId, reason: String },
     Exited {
         engine: EngineId,
         reason: String,

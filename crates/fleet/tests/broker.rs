@@ -43,7 +43,6 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders: None,
-                is_excused: false,
                 is_far: false
             }),
             []
@@ -303,7 +302,6 @@ impl Story {
                 reason: "full".into(),
                 among: Needs::default(),
                 holders,
-                is_excused: false,
                 is_far: false
             }),
             []
@@ -352,14 +350,7 @@ fn a_small_step_passes_a_large_one_until_it_has_had_to_give_way() {
     };
     let held_by = |holders: &[u64]| {
         let holders = Some(holders.iter().copied().collect());
-        Notice::Queued {
-            engine: large,
-            reason: "full".into(),
-            among: Needs::default(),
-            holders,
-            is_excused: false,
-            is_far: false,
-        }
+        Notice::Queued { engine: large, reason: "full".into(), among: Needs::default(), holders, is_far: false }
     };
     story.notice(held_by(&[]));
     let engine = story.place(with_cores(1, step(2)));
@@ -396,14 +387,8 @@ fn tags_asked_for(decisions: &[Decision]) -> Vec<(u64, String)> {
 fn a_preference_is_dropped_after_a_refusal_or_a_short_wait_and_is_tried_again_later() {
     let engine = ROOT + 1;
     let refused = Notice::Refused { engine, reason: "no such host".into(), permanent: true };
-    let queued = Notice::Queued {
-        engine,
-        reason: "full".into(),
-        among: Needs::default(),
-        holders: None,
-        is_excused: false,
-        is_far: false,
-    };
+    let queued =
+        Notice::Queued { engine, reason: "full".into(), among: Needs::default(), holders: None, is_far: false };
     for (answer, seconds) in [(refused, 0), (queued, 2)] {
         let mut story = Story::new();
         story.broker.want(story.now, preferring_spot(1));
@@ -415,5 +400,32 @@ fn a_preference_is_dropped_after_a_refusal_or_a_short_wait_and_is_tried_again_la
         assert_eq!(story.wait(31), []);
         story.broker.want(story.now, preferring_spot(2));
         assert_eq!(tags_asked_for(&story.decisions()), [(engine + 2, "spot".into())]);
+    }
+}
+
+#[test]
+fn a_run_that_is_turned_away_lacks_its_engine_until_one_is_accepted() {
+    let mut story = Story::new();
+    let engine = story.want(step(1));
+    story.notice(Notice::Refused { engine, reason: "no host".into(), permanent: false });
+    assert_eq!(story.broker.shortfall(), None);
+    story.notice(Notice::TurnedAway { engine: engine + 1, reason: "no host".into() });
+    assert_eq!(story.broker.shortfall().unwrap().reason, "no host");
+    story.notice(Notice::Accepted { engine: engine + 2 });
+    assert!(!story.broker.is_far_back());
+}
+
+#[test]
+fn a_root_that_comes_back_at_the_deadline_ends_at_once_unless_there_is_room() {
+    let (engine, among) = (ROOT + 1, Needs::default());
+    let full = Notice::Queued { engine, reason: "full".into(), among, holders: None, is_far: false };
+    let deadline = Policy::default().deadline.as_secs();
+    for (answer, seconds) in [(full, 0), (Notice::Quiet, 2), (Notice::Accepted { engine }, deadline)] {
+        let mut story = Story::new();
+        story.broker.carry_wait_over(Needs::default(), Duration::ZERO);
+        story.want(step(1));
+        let is_verdict = |decision: &Decision| matches!(decision, Decision::NoEngine { .. });
+        assert!(story.notice(answer).iter().any(is_verdict) || !story.wait_for(1000, is_verdict).is_empty());
+        assert_eq!(story.now.as_secs(), seconds);
     }
 }

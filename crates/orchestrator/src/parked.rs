@@ -27,8 +27,14 @@ pub struct ParkedLine {
 pub struct Call {
     /// This many of the oldest are to get roots.
     pub runs: u32,
-    /// As in [`offshoot_fleet::Notice::Queued`].
-    pub is_excused: bool,
+    /// Always false. A service of 0.5.0 can't read an answer without it.
+    is_excused: bool,
+}
+
+impl Call {
+    pub fn of(runs: u32) -> Self {
+        Self { runs, is_excused: false }
+    }
 }
 
 /// It replaces the last with that name.

@@ -222,8 +222,6 @@ pub enum Reply {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         holders: Option<BTreeSet<EngineId>>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        excused: bool,
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         far: bool,
     },
     Refused {
@@ -231,6 +229,8 @@ pub enum Reply {
         reason: String,
         #[serde(default)]
         permanent: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        far: bool,
     },
     Exited {
         engine: EngineId,
@@ -283,10 +283,11 @@ impl Reply {
         use offshoot_fleet::Notice;
         Some(match self {
             Self::Accepted { engine } => Notice::Accepted { engine },
-            Self::Queued { engine, reason, among, holders, excused, far } => {
-                Notice::Queued { engine, reason, among, holders, is_excused: excused, is_far: far }
+            Self::Queued { engine, reason, among, holders, far } => {
+                Notice::Queued { engine, reason, among, holders, is_far: far }
             }
-            Self::Refused { engine, reason, permanent } => Notice::Refused { engine, reason, permanent },
+            Self::Refused { engine, reason, far: true, .. } => Notice::TurnedAway { engine, reason },
+            Self::Refused { engine, reason, permanent, .. } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },
             Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
             Self::GiveWay { engines, keep } => Notice::GiveWay { engines, keep },

@@ -1,5 +1,6 @@
 //! What the operator lets any run do.
 
+use crate::model::Submission;
 use crate::{Error, Result};
 use offshoot_graph::Program;
 use offshoot_lang::{parse_duration, parse_size};
@@ -7,7 +8,7 @@ use offshoot_run::{GivenOptions, Options, local_command};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Policy")]
 pub struct Policy {
     /// Run commands only on the orchestrator's engines: none without an `on`, and none with --single
@@ -72,6 +73,11 @@ impl Policy {
         let passed = Vec::from_iter(passed_limits(&self.run_limit, |name| options.get(name).map(String::as_str)));
         options.extend(passed);
         options
+    }
+
+    /// Those that the run's roots have. Nothing may go by the submission's own.
+    pub(crate) fn options_of(&self, submission: &Submission) -> Result<Options> {
+        Ok(GivenOptions::submitted(&self.completed(submission.options.clone()))?.parse()?)
     }
 
     /// What a run that has waited without a root may have left of its `timeout`.

@@ -351,7 +351,7 @@ impl Coordinator {
             }
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
-            ToRoot::Claim { .. } if self.is_winding_up() || self.is_given_back(from.id) => {}
+            ToRoot::Claim { .. } if self.is_winding_up() || self.is_being_parked() || self.is_given_back(from.id) => {}
             ToRoot::Claim { id, path, name, may_wait: true, .. }
                 if self.must_wait_for_room(from.id, &path, &name, store) =>
             {

@@ -23,6 +23,7 @@ pub(super) struct Parking {
     called_for: Option<String>,
     look_at: Option<Time>,
     is_asking: bool,
+    has_parked: bool,
     /// Every engine's answer, until it is judged.
     reports: Option<Vec<EngineReport>>,
     /// All that was unfinished at the last look, if it was idle, and since when it has been like that.
@@ -62,6 +63,11 @@ impl Coordinator {
 
     pub fn watch_for_stillness(&mut self) {
         self.parking.watch(self.now);
+    }
+
+    /// No `once` command of `main` may start then, since the names for `--again` have been handed on.
+    pub(super) fn is_being_parked(&self) -> bool {
+        self.parking.has_parked && !matches!(self.stage, Stage::Finally(_))
     }
 
     fn is_in_main(&self) -> bool {
@@ -136,8 +142,8 @@ impl Coordinator {
             None => "the run has given up its engines until it has an answer",
         };
         let timeout_left = self.deadline.map(|at| at.saturating_sub(self.now));
-        let parked = Some(Box::new(Parked { shortfall, timeout_left }));
-        self.parking = Parking::default();
+        let parked = Some(Box::new(Parked { shortfall, timeout_left, again: self.unspent_again() }));
+        self.parking = Parking { has_parked: true, ..Parking::default() };
         self.interrupt(Outcome { parked, ..Outcome::new(Status::Cancelled, message) });
     }
 }

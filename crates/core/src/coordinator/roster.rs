@@ -110,7 +110,7 @@ impl Coordinator {
         if let Notice::Queued { .. } | Notice::GiveWay { .. } = notice {
             self.end_rests();
         }
-        if matches!(notice, Notice::Queued { is_far: true, .. }) {
+        if matches!(notice, Notice::Queued { is_far: true, .. } | Notice::TurnedAway { .. }) {
             self.watch_for_stillness();
         }
         let is_news = matches!(notice, Notice::Queued { .. }) && !self.lacks_gpus;

@@ -87,6 +87,9 @@ pub struct MainEnding {
 pub struct Parked {
     pub shortfall: Option<offshoot_fleet::Shortfall>,
     pub timeout_left: Option<std::time::Duration>,
+    /// The names for `--again` that the root hasn't used, which are the next one's.
+    #[serde(default)]
+    pub again: Vec<String>,
 }
 
 /// What a root is told if the last one was parked for an engine.

@@ -28,6 +28,11 @@ impl<D: Driver> Supervision<D> {
         self.wind_up(Status::Failed, why, &stop).await;
     }
 
+    pub(super) async fn end_as_unplaced(mut self, why: String) {
+        let stop = self.examine(RootEnd::Unplaced(why.clone())).await;
+        self.wind_up(Status::NoEngine, why, &stop).await;
+    }
+
     /// A copy does nothing unasked, and the original may have run even its `finally`.
     pub(super) async fn end_as_restored(self, last: &Stop) {
         if last.is_abrupt() {
@@ -58,8 +63,10 @@ impl<D: Driver> Supervision<D> {
         let stop = loop {
             self.has_root_elsewhere |= self.driver.leave_host();
             let end = self.driver.run_root(StartMode::WindUp(ended.clone())).await;
+            let is_unplaced = matches!(end, RootEnd::Unplaced(_));
             let stop = self.examine(end).await;
             match stop.cause {
+                _ if is_unplaced => break stop,
                 Some(Cause::FullDisk) => self.driver.wait_for_any_room().await,
                 Some(Cause::Outage) => {}
                 // It was killed or shut down, or lost touch with its state.

@@ -50,8 +50,8 @@ impl<D: Driver> Supervision<D> {
     /// To replace a root that works would fail its `once` commands, and its replica may only be restarting.
     async fn outlast(&mut self, keeper: Option<&str>, since: D::Instant) -> Option<Outcome> {
         let keeper = keeper.filter(|keeper| self.claim().tenure.is_recent(keeper))?;
-        let Outlasted { ending, holds_run } = self.driver.outlast(keeper, since).await;
-        self.has_root_elsewhere = holds_run;
+        let Outlasted { ending, holds_run, parking } = self.driver.outlast(keeper, since).await;
+        (self.has_root_elsewhere, self.parking) = (holds_run, parking);
         ending
     }
 

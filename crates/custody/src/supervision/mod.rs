@@ -8,7 +8,7 @@ use crate::verdict::{Stop, Verdict, verdict};
 use crate::{
     Cause, Change, Claim, Driver, Facts, Heir, Lack, Lineage, Refusal, RootEnd, RootEnding, Service, StartMode,
 };
-use offshoot_core::Status;
+use offshoot_core::{Outcome, Status};
 use std::convert::Infallible;
 use std::mem::take;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use std::time::Duration;
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// The pause after a root that has cost no resume.
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 struct Supervision<D: Driver> {
     driver: D,
@@ -32,6 +32,8 @@ struct Supervision<D: Driver> {
     seen_ending: Option<f64>,
     /// It, or a root of its term, has found the run in another's hands.
     has_met_heir: bool,
+    /// As in [`crate::Outlasted`].
+    parking: Option<Outcome>,
 }
 
 /// Returns once it has ended the run or the term. A run `is_adopted` if an earlier start of the service left it running.
@@ -43,6 +45,7 @@ pub async fn supervise<D: Driver>(driver: D, service: Service, is_adopted: bool)
         has_root_elsewhere: false,
         seen_ending: None,
         has_met_heir: false,
+        parking: None,
         driver,
     };
     supervision.run(is_adopted).await;
@@ -84,7 +87,7 @@ impl<D: Driver> Supervision<D> {
             let (folder, was_adopted) = (self.driver.folder(), take(&mut is_adopted));
             let end = if take(&mut is_bereft) {
                 _ = self.driver.end_adoption(false).await;
-                RootEnd::Silent
+                self.parking.take().map_or(RootEnd::Silent, |outcome| RootEnd::Parked(outcome.into()))
             // The database may be older than the run's folder, as after it was restored.
             } else if was_adopted || self.is_first && folder.exists {
                 self.adopt().await
@@ -99,10 +102,11 @@ impl<D: Driver> Supervision<D> {
             } else {
                 self.start().await
             };
-            if let RootEnd::Barred(why) = end {
-                return self.end_as_barred(why).await;
-            }
-            let stop = self.examine(end).await;
+            let stop = match end {
+                RootEnd::Barred(why) => return self.end_as_barred(why).await,
+                RootEnd::Unplaced(why) => return self.end_as_unplaced(why).await,
+                end => self.examine(end).await,
+            };
             if was_adopted && !self.service.has_replicas {
                 self.catch_up(&stop).await;
             }
@@ -166,7 +170,16 @@ impl<D: Driver> Supervision<D> {
         self.driver.send_reports().await;
         let (was_started, facts) = (self.driver.folder().has_had_root, self.driver.facts().await);
         let Facts { has_begun, is_on_host, .. } = facts;
-        let ending = self.new_ending(facts);
+        let ending = match &end {
+            RootEnd::Parked(outcome) => Some(RootEnding {
+                time: self.driver.unix_seconds(),
+                outcome: (**outcome).clone(),
+                cause: Some(Cause::Parked),
+                owes_finally: true,
+                refusal: None,
+            }),
+            _ => self.new_ending(facts),
+        };
         let lack = if let RootEnd::Unstarted(_, lack) = end { lack } else { None };
         let cause = match (&ending, lack) {
             (Some(ending), _) => ending.cause,

@@ -1,7 +1,6 @@
 //! When a wait for an engine has gone on too long, and what to tell the user.
 //!
-//! Every wait has the deadline. Only an engine of the run that holds what is lacking, and is on its way to its end, excuses it,
-//! or the orchestrator's word that its turn will come.
+//! Every wait has the deadline. Only an engine of the run that holds what is lacking, and is on its way to its end, excuses it.
 
 use super::Broker;
 use super::allocations::AllocationId;
@@ -30,11 +29,6 @@ impl Broker {
 
     /// Ends one want that is past hope, if there is any.
     pub(super) fn fail_one(&mut self) -> bool {
-        let is_excused = |needs: &&Needs| self.shortage(needs).is_some_and(|shortage| shortage.is_excused);
-        for needs in Vec::from_iter(self.allocations.queued_kinds().filter(is_excused).cloned()) {
-            self.stock.kind(&needs).excused_at = self.now;
-            self.end_carried_wait(&needs);
-        }
         let Some((due, id)) = self.allocations.queued_kinds().filter_map(|needs| self.first_due(needs)).min() else {
             return false;
         };

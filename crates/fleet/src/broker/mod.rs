@@ -261,10 +261,15 @@ impl Broker {
                 self.on_runner_gone(engine);
             }
             Notice::Accepted { engine } => self.accepted(engine),
-            Notice::Queued { engine, reason, among, holders, is_excused, is_far } => {
-                self.queued(engine, Shortage { reason, among, holders, is_excused, is_far })
+            Notice::Queued { engine, reason, among, holders, is_far } => {
+                self.queued(engine, Shortage { reason, among, holders, is_far })
             }
             Notice::Refused { engine, reason, permanent } => self.failed(engine, reason, permanent),
+            Notice::TurnedAway { engine, reason } => {
+                let needs = self.stock.get(engine).map(|record| record.needs.clone());
+                needs.iter().for_each(|needs| self.stock.kind(needs).is_turned_away = true);
+                self.failed(engine, reason, false);
+            }
             Notice::Exited { engine, reason, .. } => match self.stock.get(engine).map(|record| record.stage) {
                 Some(Stage::Idle | Stage::Working) => {
                     self.stock.advance(self.now, engine, Stage::Leaving);
@@ -458,7 +463,7 @@ impl Broker {
         let Some(record) = self.stock.get(engine).filter(|record| record.stage < Stage::Starting) else { return };
         let kind = self.stock.kind(&record.needs.clone());
         kind.pace.accepted();
-        kind.hopeless = false;
+        (kind.hopeless, kind.is_turned_away) = (false, false);
         kind.relief_at = self.now + scarcity::SETTLE_TIME;
         self.stock.advance(self.now, engine, Stage::Starting);
     }

@@ -67,6 +67,7 @@ impl Broker {
         self.scarcity.limits_met.insert(shortage.among.clone());
         self.scarcity.crowded.insert(shortage.among.clone(), self.now + CROWDED_TIME);
         let kind = self.stock.kind(&record.needs.clone());
+        kind.is_turned_away = false;
         if kind.shortage.replace(shortage).is_none() {
             kind.relief_at = self.now + SETTLE_TIME;
         }

@@ -53,7 +53,6 @@ pub(super) struct Shortage {
     pub among: Needs,
     /// As in [`crate::Notice::Queued`].
     pub holders: Option<BTreeSet<EngineId>>,
-    pub is_excused: bool,
     pub is_far: bool,
 }
 
@@ -89,6 +88,8 @@ pub(super) struct Kind {
     pub trouble: Option<String>,
     /// Whether that refusal was permanent.
     pub hopeless: bool,
+    /// As in [`crate::Notice::TurnedAway`], until a request is accepted or queued.
+    pub is_turned_away: bool,
     /// From when a request is queued until every want has an engine on its way.
     pub shortage: Option<Shortage>,
     /// A kind that is short of the same capacity, and is wanted more urgently.

@@ -69,16 +69,14 @@ pub struct RootClient {
     /// Where hosts reach the replica.
     address: IpAddr,
     /// Roots that suit the same hosts wait in order, so that only the first asks again. By release and isolation.
-    lines: Mutex<HashMap<(String, bool), SharedLine>>,
+    lines: Mutex<HashMap<(String, bool), Arc<Line>>>,
 }
-
-type SharedLine = Arc<Mutex<Line>>;
 
 #[derive(Default)]
 struct Line {
-    connection: Option<(Reader, Writer)>,
+    connection: Mutex<Option<(Reader, Writer)>>,
     /// The last reason for a wait that was logged.
-    obstacle: Option<String>,
+    obstacle: Mutex<Option<String>>,
 }
 
 impl RootClient {
@@ -92,15 +90,30 @@ impl RootClient {
             let (host, invitation) = self.find_place(version, is_isolated, prefers_steady).await;
             match within(ANSWER_TIME_MAX, invitation.accept()).await {
                 Ok(tether) => return (host, tether),
-                Err(error) => log!("host {host:?} was to start a root, but hasn't reached {}: {error}", self.address),
+                Err(error) => {
+                    let reason =
+                        format!("host {host:?} was to start a root, but hasn't reached {}: {error}", self.address);
+                    log!("{reason}");
+                    *self.line(version, is_isolated).await.obstacle.lock().await = Some(reason);
+                }
             }
             prefers_steady = false;
         }
     }
 
+    /// Why such a root has last had to wait.
+    pub async fn obstacle(&self, version: &str, is_isolated: bool) -> String {
+        let obstacle = self.line(version, is_isolated).await.obstacle.lock().await.clone();
+        obstacle.unwrap_or_else(|| "the orchestrator has yet to answer".into())
+    }
+
+    async fn line(&self, version: &str, is_isolated: bool) -> Arc<Line> {
+        self.lines.lock().await.entry((version.into(), is_isolated)).or_default().clone()
+    }
+
     async fn find_place(&self, version: &str, is_isolated: bool, prefers_steady: bool) -> (String, Invitation) {
-        let line = self.lines.lock().await.entry((version.into(), is_isolated)).or_default().clone();
-        let (Line { connection, obstacle }, mut failures) = (&mut *line.lock().await, 0);
+        let line = self.line(version, is_isolated).await;
+        let (connection, mut failures) = (&mut *line.connection.lock().await, 0);
         loop {
             let reason = match within(ANSWER_TIME_MAX, self.ask(connection, version, is_isolated, prefers_steady)).await
             {
@@ -119,7 +132,7 @@ impl RootClient {
                     format!("cannot use the orchestrator: {error}")
                 }
             };
-            if obstacle.replace(reason.clone()).as_ref() != Some(&reason) {
+            if line.obstacle.lock().await.replace(reason.clone()).as_ref() != Some(&reason) {
                 log!("roots wait for a host: {reason}");
             }
         }

@@ -34,6 +34,8 @@ struct Line {
     /// The calls that no root has answered yet.
     called_at: VecDeque<Duration>,
     answered: BTreeSet<Session>,
+    /// The front of those whose requests aren't even queued, with when each was last refused.
+    refused_at: BTreeMap<Session, Duration>,
     /// By service.
     behind: BTreeMap<String, Behind>,
 }
@@ -55,7 +57,9 @@ impl Line {
         while self.served_at.pop_front_if(|at| *at + HORIZON <= now).is_some() {}
         while self.called_at.pop_front_if(|at| *at + WORD_TIME <= now).is_some() {}
         self.behind.retain(|_, behind| now < behind.said_at + WORD_TIME);
-        self.served_at.len() + self.called_at.len() + self.answered.len() + self.behind.len() > 0
+        self.refused_at.retain(|_, at| now < *at + HORIZON);
+        self.served_at.len() + self.called_at.len() + self.answered.len() + self.behind.len() + self.refused_at.len()
+            > 0
     }
 }
 
@@ -70,7 +74,9 @@ impl Admission {
     /// A run that had no engine has been granted one.
     pub fn note_served(&mut self, now: Duration, session: Session, run: &Run, needs: &Needs) {
         let name = self.note_gone(session).unwrap_or_else(|| (run.team.clone(), run.priority, needs.clone()));
-        self.lines.entry(name).or_default().served_at.push_back(now);
+        let line = self.lines.entry(name).or_default();
+        line.refused_at.remove(&session);
+        line.served_at.push_back(now);
     }
 
     /// Gives the line that it was called from.
@@ -87,6 +93,18 @@ impl Admission {
         };
         let parked: usize = line.behind.values().filter(|it| it.oldest_born_ms < run.born_ms).map(|it| it.runs).sum();
         before + line.called_at.len() + parked >= line.front()
+    }
+
+    /// The same for such a run whose request is refused for now.
+    pub fn turns_away(&mut self, now: Duration, session: Session, run: &Run, needs: &Needs) -> bool {
+        let name = (run.team.clone(), run.priority, needs.clone());
+        let front = self.lines.get(&name).map(|line| &line.refused_at);
+        let is_in_front = front.is_some_and(|front| front.contains_key(&session));
+        let is_far = !is_in_front && self.is_far(run, needs, front.map_or(0, BTreeMap::len));
+        if !is_far {
+            self.lines.entry(name).or_default().refused_at.insert(session, now);
+        }
+        is_far
     }
 
     /// How many runs have lately got a first engine of this kind.
@@ -116,7 +134,6 @@ impl<B: Backend> Scheduler<B> {
         self.admission.lines.values_mut().for_each(|line| _ = line.behind.remove(service));
         let answer = |parked: ParkedLine| {
             let ParkedLine { team, priority, needs, runs, engines, oldest_age_ms, called } = parked;
-            let is_excused = self.excuses(&team, priority, &needs);
             let line = self.admission.lines.entry((team.into(), priority, needs)).or_default();
             let on_their_way = line.answered.len() + line.called_at.len().max(called as usize);
             let calls = line.front().saturating_sub(on_their_way).min(runs as usize);
@@ -124,7 +141,7 @@ impl<B: Backend> Scheduler<B> {
             let oldest_born_ms = now.as_millis() as i128 - i128::from(oldest_age_ms);
             let behind = Behind { runs: runs as usize - calls, engines, oldest_born_ms, said_at: now };
             line.behind.insert(service.to_owned(), behind);
-            Call { runs: calls as u32, is_excused }
+            Call::of(calls as u32)
         };
         lines.into_iter().map(answer).collect()
     }

@@ -1,7 +1,6 @@
 //! Tells each waiting run what stands in its way. It gives back only engines that do, and only they excuse its wait.
 
-use super::reclaim::POOL_PATIENCE;
-use super::{Run, Scheduler};
+use super::Scheduler;
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::EngineId;
@@ -15,7 +14,7 @@ pub(super) enum Obstacle {
     /// As in [`super::headroom`].
     Headroom,
     /// There are places, which machines that are short of processor time fill only slowly. No engine is given back
-    /// for that, and it costs no run its deadline.
+    /// for that.
     Processors,
 }
 
@@ -32,7 +31,6 @@ pub(super) struct Blockage {
 #[derive(Clone, PartialEq)]
 struct Told {
     holders: Option<BTreeSet<EngineId>>,
-    excused: bool,
     far: bool,
 }
 
@@ -49,14 +47,6 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    /// Whether a wait of such a run doesn't count toward its deadline.
-    pub(super) fn excuses(&self, team: &str, priority: i32, needs: &Needs) -> bool {
-        let Some(blockage) = self.queues.get(needs).and_then(|queue| queue.blocked_by.as_ref()) else { return false };
-        let outranks = |run: &Run| *run.team == *team && run.priority > priority && run.held_among(&blockage.among) > 1;
-        blockage.obstacle == Obstacle::Processors
-            || (priority < 0 || !self.prioritized.is_empty()) && self.runs.values().any(outranks)
-    }
-
     /// Answers the requests that have had no reply, and all those of a run whose holders have changed.
     pub(super) fn explain_waits(&mut self, needs: &Needs) {
         let Some(queue) = self.queues.get_mut(needs) else { return };
@@ -66,10 +56,6 @@ impl<B: Backend> Scheduler<B> {
             Obstacle::Engines | Obstacle::Headroom => None,
             Obstacle::Processors => Some(BTreeSet::new()),
         };
-        let mut highest = BTreeMap::new();
-        for run in self.runs.values().filter(|run| !self.prioritized.is_empty() && run.held_among(among) > 1) {
-            highest.entry(&run.team).and_modify(|it| *it = run.priority.max(*it)).or_insert(run.priority);
-        }
         let (mut before, unanswered) = (std::mem::take(told), BTreeSet::from_iter(queue.unanswered.drain(..)));
         let places = queue.teams.values().flat_map(|ranks| ranks.iter().map(|rank| rank.key.session).enumerate());
         for (place, session) in places {
@@ -78,16 +64,12 @@ impl<B: Backend> Scheduler<B> {
             let holders: Option<BTreeSet<_>> = machines.as_ref().map(|machines| {
                 run.engines.keys().copied().filter(|&engine| machines.contains(&machine(engine))).collect()
             });
-            let is_patient = |engine| self.stock.now < run.waiting(engine).since + POOL_PATIENCE;
-            let excused = *obstacle == Obstacle::Processors
-                || highest.get(&run.team).is_some_and(|&priority| priority > run.priority)
-                || self.sharing.is_asking_for(session) && run.waiting_for(needs).next().is_some_and(is_patient);
             let far = run.is_without_engines() && self.admission.is_far(run, needs, place);
-            let word = Told { holders, excused, far };
+            let word = Told { holders, far };
             let has_changed = before.remove(&session).is_none_or(|told| told != word);
             for engine in run.waiting_for(needs).filter(|&engine| has_changed || unanswered.contains(&key(engine))) {
                 let (reason, among, holders) = (reason.clone(), among.clone(), word.holders.clone());
-                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders, excused, far }));
+                self.replies.push_back((session, Reply::Queued { engine, reason, among, holders, far }));
             }
             told.insert(session, word);
         }

@@ -582,7 +582,10 @@ impl<B: Backend> Scheduler<B> {
             // A run that is older than this orchestrator may have used machines that have yet to come back.
             Placement::Refused { reason, permanent } => {
                 self.note_refusal(key.session, needs, &reason);
-                self.refuse(key, reason, permanent && born_ms >= 0);
+                let (run, permanent) = (&self.runs[&key.session], permanent && born_ms >= 0);
+                let far =
+                    !permanent && run.is_without_engines() && self.admission.turns_away(now, key.session, run, needs);
+                self.reply(key.session, Reply::Refused { engine: key.engine, reason, permanent, far });
             }
         }
         self.edit(key.session, |run| run.take_waiting(key.engine));
@@ -714,7 +717,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     fn refuse(&mut self, key: Key, reason: String, permanent: bool) {
-        self.reply(key.session, Reply::Refused { engine: key.engine, reason, permanent });
+        self.reply(key.session, Reply::Refused { engine: key.engine, reason, permanent, far: false });
     }
 
     fn reply(&mut self, session: Session, reply: Reply) {

@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// While some holder can still finish, work in progress is given this long before any is thrown away.
 const WORK_PATIENCE: Duration = Duration::from_secs(30);
 /// A pool gives way between items. Only a run that can't go on has one cut short, and only after this long.
-pub(super) const POOL_PATIENCE: Duration = Duration::from_secs(120);
+const POOL_PATIENCE: Duration = Duration::from_secs(120);
 /// How long a run that had nothing to give is left alone.
 const RESPITE: Duration = Duration::from_secs(5);
 

@@ -31,8 +31,6 @@ struct Ask {
 pub(super) struct Sharing {
     /// What each run was last told.
     asks: BTreeMap<Session, Ask>,
-    /// The runs for which those were made.
-    awaiting: BTreeSet<Session>,
     reviewed_at: Duration,
     is_stale: bool,
 }
@@ -45,10 +43,6 @@ impl Sharing {
     /// What the run was told may not have reached it.
     pub fn note_reconnection(&mut self, session: Session) {
         self.asks.remove(&session);
-    }
-
-    pub fn is_asking_for(&self, session: Session) -> bool {
-        self.awaiting.contains(&session)
     }
 
     pub fn review_at(&self, does_any_wait: bool) -> Option<Duration> {
@@ -128,8 +122,7 @@ impl<B: Backend> Scheduler<B> {
             return;
         }
         (self.sharing.reviewed_at, self.sharing.is_stale) = (now, false);
-        let (asks, awaiting) = self.plan_asks();
-        self.sharing.awaiting = awaiting;
+        let asks = self.plan_asks();
         let before = std::mem::replace(&mut self.sharing.asks, asks.clone());
         let withdrawn = before.keys().filter(|it| !asks.contains_key(it)).map(|&session| (session, Ask::default()));
         let changed = asks.iter().filter(|&(session, ask)| before.get(session) != Some(ask));
@@ -138,8 +131,7 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    /// Also gives the runs that they are for.
-    fn plan_asks(&self) -> (BTreeMap<Session, Ask>, BTreeSet<Session>) {
+    fn plan_asks(&self) -> BTreeMap<Session, Ask> {
         let mut heads = Vec::from_iter(self.queues.keys().filter_map(|needs| self.head(needs)));
         heads.sort();
         let kinds = heads.iter().take(KINDS_MAX).filter_map(|(head, needs)| {
@@ -157,7 +149,6 @@ impl<B: Backend> Scheduler<B> {
 
         // For each holder, the engines that may go and how many.
         let mut given = BTreeMap::<Session, (BTreeSet<EngineId>, usize)>::new();
-        let mut awaiting = BTreeSet::new();
         for _ in 0..REQUESTS_MAX {
             let claim = |&at: &usize| holdings.claim(waiters[at].session, waiters[at].essential > 0);
             let Some(at) = (0..waiters.len()).min_by_key(claim) else { break };
@@ -177,7 +168,6 @@ impl<B: Backend> Scheduler<B> {
                 let (asked, count) = given.entry(holder).or_default();
                 asked.extend(engines);
                 *count += 1;
-                awaiting.insert(waiter.session);
                 holdings.add(holder, -1);
             }
             holdings.add(waiter.session, 1);
@@ -187,7 +177,7 @@ impl<B: Backend> Scheduler<B> {
             }
         }
         let asks = given.into_iter().map(|(it, (engines, count))| (it, Ask { keep: engines.len() - count, engines }));
-        (asks.collect(), awaiting)
+        asks.collect()
     }
 
     fn waiters<'a>(&'a self, needs: &'a Needs, places: &'a Places) -> impl Iterator<Item = Waiter<'a>> {

@@ -170,7 +170,9 @@ async fn put_off(mut reader: Reader, mut writer: Writer, reason: String) -> io::
     writer.send(&[Reply::PLAIN_WELCOME]).await?;
     loop {
         let reply = match within(SILENCE_MAX, reader.receive()).await? {
-            Request::Start { engine, .. } => Reply::Refused { engine, reason: reason.clone(), permanent: false },
+            Request::Start { engine, .. } => {
+                Reply::Refused { engine, reason: reason.clone(), permanent: false, far: false }
+            }
             Request::Close => return writer.send(&[Reply::Closed]).await,
             Request::Ping => Reply::Pong,
             _ => continue,

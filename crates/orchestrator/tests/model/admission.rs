@@ -4,7 +4,7 @@ use offshoot_fleet::Priority::Essential;
 use offshoot_graph::Needs;
 use offshoot_orchestrator::LocalOptions;
 use offshoot_orchestrator::backend::{Backend, Key, Launch, Placement, Report};
-use offshoot_orchestrator::parked::{Call, ParkedLine};
+use offshoot_orchestrator::parked::ParkedLine;
 use offshoot_orchestrator::protocol::{Reply, Request, Session};
 use offshoot_orchestrator::scheduler::Scheduler;
 use std::collections::{BTreeMap, VecDeque};
@@ -16,12 +16,16 @@ const STEP: Duration = Duration::from_millis(100);
 struct Machine {
     started: Vec<Key>,
     is_busy: bool,
+    is_absent: bool,
 }
 
 impl Backend for Machine {
     fn start(&mut self, launch: &Launch, _passed_over: &[Needs]) -> Placement {
         if self.is_busy {
             return Placement::Busy { reason: "busy".into() };
+        }
+        if self.is_absent {
+            return Placement::Refused { reason: "no host".into(), permanent: false };
         }
         self.started.push(launch.key);
         Placement::Started
@@ -52,7 +56,10 @@ fn line(runs: usize, oldest_age: Duration) -> Vec<ParkedLine> {
 
 /// Each run's latest word.
 fn far_runs(scheduler: &mut Scheduler<Machine>) -> Vec<u64> {
-    let far = |(Session(run), reply)| if let Reply::Queued { far, .. } = reply { Some((run, far)) } else { None };
+    let far = |(Session(run), reply)| match reply {
+        Reply::Queued { far, .. } | Reply::Refused { far, .. } => Some((run, far)),
+        _ => None,
+    };
     let words = BTreeMap::from_iter(std::iter::from_fn(|| scheduler.poll()).filter_map(far));
     words.into_iter().filter_map(|(run, far)| far.then_some(run)).collect()
 }
@@ -71,6 +78,18 @@ fn the_back_of_a_queue_is_far_and_so_is_a_newcomer_behind_parked_runs() {
     assert_eq!(scheduler.unmet()[&Needs::default()], 50);
     scheduler.tick(now * 3);
     assert!(scheduler.unmet().is_empty());
+}
+
+#[test]
+fn only_the_front_of_the_runs_that_are_refused_keeps_its_roots() {
+    let mut scheduler = scheduler(100);
+    scheduler.backend.is_absent = true;
+    (0..5).for_each(|run| begin(&mut scheduler, STEP * run as u32, run, None));
+    assert_eq!(far_runs(&mut scheduler), [2, 3, 4]);
+    for round in 1..10 {
+        (0..5).rev().for_each(|run| ask(&mut scheduler, STEP * 20 * round, run, 1 + u64::from(round)));
+        assert_eq!(far_runs(&mut scheduler), [2, 3, 4]);
+    }
 }
 
 /// Roots take half a second to start, and runs two seconds. Some calls are lost, and two replicas report the same line.
@@ -106,16 +125,15 @@ fn a_line_is_served_in_order_with_few_roots_and_no_idle_place() {
 }
 
 #[test]
-fn a_wait_for_processor_time_is_excused_and_takes_no_engine_back() {
+fn a_wait_for_processor_time_takes_no_engine_back() {
     let mut scheduler = scheduler(100);
     (0..2).for_each(|run| begin(&mut scheduler, Duration::ZERO, run, None));
     scheduler.backend.is_busy = true;
     (0..2).for_each(|run| ask(&mut scheduler, Duration::ZERO, run, 2));
     (0..600).for_each(|step| scheduler.tick(STEP * step));
     for (_, reply) in std::iter::from_fn(|| scheduler.poll()) {
-        assert!(matches!(reply, Reply::Accepted { .. } | Reply::Queued { excused: true, .. }), "{reply:?}");
+        assert!(matches!(reply, Reply::Accepted { .. } | Reply::Queued { .. }), "{reply:?}");
     }
-    assert!(matches!(scheduler.call_parked(STEP * 600, "", line(1, STEP))[..], [Call { is_excused: true, .. }]));
     scheduler.backend.is_busy = false;
     scheduler.report(STEP * 600, Report::Room);
     scheduler.tick(STEP * 600);

@@ -36,10 +36,24 @@ fn an_urgent_run_gets_all_but_one_engine_as_bulk_items_end() {
 }
 
 #[test]
-fn a_lower_priority_takes_nothing_and_outlasts_its_deadline() {
-    let mut world = fleet(4, "aa", &[(0.0, 10, pool(4, 40, 40.0)), (2.0, -10, pool(4, 4, 40.0))]);
+fn a_lower_priority_takes_nothing_and_waits_until_its_deadline() {
+    let lower = |deadline| {
+        let patient = Policy { deadline: seconds(deadline), ..Policy::default() };
+        let world = World::new(0, with_capacity(4)).with_teams("aa").with_priorities(&[10, -10]);
+        let world = world.with_run(seconds(0.0), &pool(4, 40, 40.0), &Policy::default());
+        world.with_run(seconds(2.0), &pool(4, 4, 40.0), &patient)
+    };
+    let mut world = lower(500.0);
     assert_eq!(held_at(&mut world, 390.0), [4, 0]);
     succeed_with_no_work_killed(&mut world);
+    assert_ends_at(lower(300.0), 302.0);
+}
+
+/// The second run, for lack of an engine.
+fn assert_ends_at(mut world: World, time: f64) {
+    world.finish();
+    assert!(world.runs[1].outcome.as_ref().is_some_and(Result::is_err) && world.runs[0].evictions == 0);
+    assert!((seconds(time)..seconds(time + 1.0)).contains(&world.ended_at[&1]), "{:?}", world.ended_at);
 }
 
 #[test]
@@ -83,13 +97,15 @@ fn a_run_that_can_give_nothing_is_passed_over_for_one_that_can() {
 }
 
 #[test]
-fn a_long_item_is_cut_short_only_for_a_first_engine_and_a_short_deadline_waits_for_that() {
+fn a_long_item_is_cut_short_only_for_a_first_engine_and_a_shorter_deadline_holds() {
+    let behind = |work, policy| {
+        fleet(4, "aa", &[(0.0, 0, pool(4, 8, work))]).with_run(seconds(1.0), &pool(4, 100, 2.0), &policy)
+    };
     for (work, evictions) in [(100.0, 0), (1000.0, 1)] {
-        let hasty = Policy { deadline: seconds(40.0), ..Policy::default() };
-        let mut world =
-            fleet(4, "aa", &[(0.0, 0, pool(4, 8, work))]).with_run(seconds(1.0), &pool(4, 100, 2.0), &hasty);
+        let mut world = behind(work, Policy::default());
         world.succeed();
         assert_eq!(world.runs[0].evictions, evictions);
+        assert_ends_at(behind(work, Policy { deadline: seconds(40.0), ..Policy::default() }), 41.0);
     }
 }
 

@@ -84,6 +84,7 @@ pub fn cancel_older(db: &dyn Db, replica: &str, row: &Row) -> Result<Vec<(Row, C
 /// Those of its group that a run has cancelled.
 pub fn cancelled_by(db: &dyn Db, run: &Run) -> Result<Vec<Row>> {
     let sql = "SELECT * FROM runs WHERE status = 'running' AND cancelling AND superseded_by = ?1 UNION ALL
+        SELECT * FROM runs WHERE status = 'queued' AND has_waited = TRUE AND cancelling AND superseded_by = ?1 UNION ALL
         SELECT * FROM runs WHERE finished_at >= ?2 AND outputs != 'unfetched' AND superseded_by = ?1";
     rows::all(db, sql, values![run.id, run.submitted_at])
 }

@@ -1,9 +1,10 @@
 //! Runs that wait for an engine without a root. The orchestrator hears of them, and calls each when its turn is near.
 //!
 //! Such a run is [waiting](super::waiting), and also joins the queue again when its `--deadline` or `--timeout` is up. So
-//! only a root ever ends it.
+//! only a root ever ends it. Time in which the service is down doesn't count toward the deadline, since nobody asks then.
 
 use super::database::{Db, Record, from_json, values};
+use super::opening::{set, setting};
 use super::rows::Row;
 use super::{Queue, log_failure, waiting};
 use crate::Result;
@@ -22,8 +23,9 @@ const REPORT_PERIOD: Duration = Duration::from_millis(200);
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// Counting the lines takes no more than one part in this many of the time.
 const COUNTING_SHARE: u32 = 10;
-/// A wait that is excused gets this many deadlines, so that its row is seldom written.
-const EXCUSE_DEADLINES: f64 = 1.125;
+/// The last time that any replica looked after the lines. After a longer gap than this, the service has been down.
+const TENDED_AT: &str = "lines tended at";
+const GAP_SECONDS_MAX: f64 = 5.0;
 const IS_IN_LINE: &str = "lacks = ?1 AND team = ?2 AND priority = ?3 AND status = 'waiting'";
 
 /// What a run that was parked for an engine keeps. Times are Unix seconds.
@@ -62,7 +64,7 @@ pub fn kept_turn(row: &Row, now: f64) -> Option<KeptTurn> {
 
 /// What the run waits for in words, and until when at most, with any approvals that it also waits for.
 pub fn describe(parked: Option<&Parked>, approvals: (String, f64), now: f64) -> (String, f64) {
-    let Some(Parked { shortfall: Some(lack), timeout_left }) = parked else { return approvals };
+    let Some(Parked { shortfall: Some(lack), timeout_left, .. }) = parked else { return approvals };
     let timeout_at = timeout_left.map_or(f64::MAX, |left| now + left.as_secs_f64());
     match approvals {
         // A change in these words tells of an answer.
@@ -79,10 +81,28 @@ pub fn drop_last_reason(Row { run, turn, .. }: &mut Row) {
     }
 }
 
+pub fn has_any(db: &dyn Db) -> Result<bool> {
+    Ok(!db
+        .query("SELECT id FROM runs WHERE lacks IS NOT NULL AND status IN ('waiting', 'queued') LIMIT 1", &[])?
+        .is_empty())
+}
+
+/// Call it each second while there are any, and before their deadlines are gone by.
+pub fn tend(db: &dyn Db) -> Result {
+    let now = db.now()?;
+    let gap = setting(db, TENDED_AT)?.and_then(|at| at.parse().ok()).map_or(0.0, |at: f64| now - at);
+    if gap > GAP_SECONDS_MAX {
+        let sql = "UPDATE runs SET deadline_at = deadline_at + ?1 WHERE lacks IS NOT NULL AND status IN ('waiting', 'queued')";
+        db.execute(sql, values![gap - GAP_SECONDS_MAX])?;
+    }
+    set(db, TENDED_AT, &now.to_string())
+}
+
 /// Call it as the run is parked.
 pub fn join(db: &dyn Db, id: &str, parked: Option<&Parked>) -> Result {
     let (lack, now) = (parked.and_then(|it| it.shortfall.as_ref()), db.now()?);
     let timeout_at = parked.filter(|_| lack.is_some()).and_then(|it| it.timeout_left).map(|it| now + it.as_secs_f64());
+    lack.map_or(Ok(()), |_| tend(db))?;
     let sql = "UPDATE runs SET lacks = ?2, lacked_engines = ?3, lacking_subgraph = ?4, deadline = ?5, deadline_at = ?6,
         timeout_at = ?7 WHERE id = ?1";
     db.execute(
@@ -99,43 +119,34 @@ pub fn join(db: &dyn Db, id: &str, parked: Option<&Parked>) -> Result {
     )
 }
 
-/// With its kind as it is stored, and the longest that any of its runs has waited unexcused.
-pub(super) struct Line(pub ParkedLine, String, f64);
+/// With its kind as it is stored.
+pub(super) struct Line(pub ParkedLine, String);
 
 pub(super) fn count(db: &dyn Db) -> Result<Vec<Line>> {
     let sql = "SELECT lacks, team, priority, count(*) FILTER (WHERE status = 'waiting') AS runs,
             count(*) FILTER (WHERE status = 'queued') AS called, CAST(sum(lacked_engines) AS BIGINT) AS engines,
-            min(submitted_at) FILTER (WHERE status = 'waiting') AS oldest,
-            min(deadline_at - deadline) FILTER (WHERE status = 'waiting') AS since
+            min(submitted_at) FILTER (WHERE status = 'waiting') AS oldest
         FROM runs WHERE lacks IS NOT NULL AND status IN ('waiting', 'queued') GROUP BY team, priority, lacks";
     let now = db.now()?;
     let read = |record: &Record| {
-        let time = |name| record.get::<Option<f64>>(name).map(|time| time.unwrap_or(now));
         let lacks: String = record.get("lacks")?;
         let line = ParkedLine {
             team: record.get("team")?,
             priority: record.get("priority")?,
             needs: from_json(&lacks)?,
             runs: record.get("runs")?,
-            oldest_age_ms: ((now - time("oldest")?) * 1e3) as u64,
+            oldest_age_ms: ((now - record.get::<Option<f64>>("oldest")?.unwrap_or(now)) * 1e3) as u64,
             called: record.get("called")?,
             engines: record.get("engines")?,
         };
-        Ok(Line(line, lacks, now - time("since")?))
+        Ok(Line(line, lacks))
     };
     db.query(sql, &[])?.iter().map(read).collect()
 }
 
 /// Gives the runs that have joined the queue.
-pub(super) fn follow(db: &dyn Db, Line(line, lacks, _): &Line, call: Call) -> Result<Vec<String>> {
+pub(super) fn follow(db: &dyn Db, Line(line, lacks): &Line, call: Call) -> Result<Vec<String>> {
     let (team, priority) = (&line.team, line.priority);
-    if call.is_excused {
-        let sql = format!(
-            "UPDATE runs SET deadline_at = ?4 + deadline * {EXCUSE_DEADLINES}
-            WHERE {IS_IN_LINE} AND deadline_at - deadline < ?4"
-        );
-        db.execute(&sql, values![lacks, team, priority, db.now()?])?;
-    }
     let first = format!("SELECT id FROM runs WHERE {IS_IN_LINE} ORDER BY number LIMIT ?4");
     let called = db.column::<String>(&first, values![lacks, team, priority, call.runs])?;
     called.iter().try_for_each(|id| waiting::wake(db, id)).map(|()| called)
@@ -155,12 +166,11 @@ pub async fn keep_reporting(queue: Arc<Queue>, mut client: ParkedClient) {
                 Ok(calls) => calls,
                 // Their roots can queue there, or fail by name.
                 Err(error) if error.kind() == PermissionDenied => {
-                    lines.iter().map(|line| Call { runs: line.0.runs, is_excused: false }).collect()
+                    lines.iter().map(|line| Call::of(line.0.runs)).collect()
                 }
                 Err(_) => Vec::new(),
             };
-            let is_news = |(Line(.., waited), call): &(Line, Call)| call.runs > 0 || call.is_excused && *waited > 0.0;
-            queue.follow_calls(lines.into_iter().zip(calls).filter(is_news).collect()).await;
+            queue.follow_calls(lines.into_iter().zip(calls).filter(|(_, call)| call.runs > 0).collect()).await;
         }
         sleep(pause.min(IDLE_PERIOD * 5)).await;
     }

@@ -6,6 +6,7 @@ mod counts;
 mod database;
 mod default_tokens;
 mod earlier;
+mod endings;
 mod expiry;
 mod groups;
 mod hosts;
@@ -189,7 +190,7 @@ impl Queue {
         let earlier = opening::open_earlier(&options, &keys).await?;
         let (replica, seal) = match options.database {
             Some(_) => (random_hex(ID_BYTES)?, None),
-            None => (String::new(), Some(seal::Seal::open(&options.data, &database).await?)),
+            None => (String::new(), Some(seal::Seal::open(&options.data, options.policy.clone(), &database).await?)),
         };
         let queue = Arc::new(Self {
             metrics: Metrics::new(),

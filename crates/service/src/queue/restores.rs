@@ -8,6 +8,7 @@ use super::opening::{first, set, setting};
 use super::rows::{self, States};
 use super::{Queue, persist};
 use crate::model::Submission;
+use crate::policy::Policy;
 use crate::{Error, Result, blocking};
 use offshoot_s3::{Object, notes, wait};
 use serde::{Deserialize, Serialize};
@@ -24,17 +25,16 @@ struct Restore {
     commands_last: Duration,
 }
 
-pub fn commands_outlive_root_by(submission: &Submission) -> Duration {
-    let options = || -> Result<_> { Ok(submission.given_options()?.parse()?) };
-    options().map_or(Duration::ZERO, |options| options.lease + options.grace)
+pub fn commands_outlive_root_by(policy: &Policy, submission: &Submission) -> Duration {
+    policy.options_of(submission).map_or(Duration::ZERO, |options| options.lease + options.grace)
 }
 
 /// Stops the open runs that were submitted by `time`, and have states of this kind.
-pub fn meet(db: &dyn Db, states: States, time: f64) -> Result {
+pub fn meet(db: &dyn Db, policy: &Policy, states: States, time: f64) -> Result {
     let mut commands_last = Duration::ZERO;
     for row in rows::mark_restored(db, states, time)?.iter().filter(|row| row.run.group.is_some()) {
         let submission = rows::submission(db, &row.run.id)?.unwrap_or_default();
-        commands_last = commands_last.max(commands_outlive_root_by(&submission));
+        commands_last = commands_last.max(commands_outlive_root_by(policy, &submission));
     }
     set(db, SETTING, &serde_json::json!(Restore { at: db.now()?, commands_last }).to_string())?;
     super::rehoming::forget_telling(db).and_then(|()| super::pipelines::forget_heads(db))
@@ -68,7 +68,7 @@ impl Queue {
 
     async fn is_bucket_a_copy(&self, prefix: &str) -> Result<bool> {
         let url = seal_url(prefix);
-        let (name, opened_at) = (url.clone(), self.opened_at);
+        let (name, opened_at, policy) = (url.clone(), self.opened_at, self.options.policy.clone());
         let look = move || {
             let head = || wait(Object::parse(&url)?.head());
             head()?.map_or_else(|| notes::write_if_new(&url, Vec::new()).and_then(|()| head()), |head| Ok(Some(head)))
@@ -79,7 +79,7 @@ impl Queue {
         let compare = move |db: &dyn Db| {
             let is_a_copy = first(db, &name, &made)? != made;
             if is_a_copy {
-                set(db, &name, &made).and_then(|()| meet(db, States::InBucket, opened_at))?;
+                set(db, &name, &made).and_then(|()| meet(db, &policy, States::InBucket, opened_at))?;
             }
             Ok(is_a_copy)
         };

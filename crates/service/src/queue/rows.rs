@@ -429,6 +429,10 @@ pub fn set_release(db: &dyn Db, row: &Row, release: &str) -> Result<Option<Row>>
     set_in_term(db, row, "release = ?3", values![release])
 }
 
+pub fn set_waits_for(db: &dyn Db, row: &Row, words: Option<&str>) -> Result<Option<Row>> {
+    set_in_term(db, row, "waits_for = ?3", values![words.map(|words| words.replace('\0', ""))])
+}
+
 pub fn note_cancelling(db: &dyn Db, row: &Row) -> Result<Option<Row>> {
     set_in_term(db, row, "cancelling = TRUE", &[])
 }
@@ -447,7 +451,7 @@ pub fn count_death(db: &dyn Db, row: &Row, ending: Option<f64>) -> Result<Option
 
 pub fn finish(db: &dyn Db, row: &Row, status: Status, message: &str, ending: Option<f64>) -> Result<Option<Row>> {
     let columns = "status = ?3, message = ?4, finished_at = ?5, cancelling = FALSE, replica = NULL, has_waited = FALSE,
-        lacks = NULL, is_restored = FALSE, known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
+        lacks = NULL, waits_for = NULL, is_restored = FALSE, known_ending = coalesce(?6, known_ending), has_run = has_run OR ?7";
     let message = match row.run.superseded_by.as_ref().filter(|_| status == Status::Cancelled) {
         Some(later) => format!("run {later} superseded it: {message}"),
         None => message.into(),
@@ -481,10 +485,14 @@ pub enum Cancel {
 pub fn cancel(db: &dyn Db, replica: &str, id: &str, may_have_begun: bool) -> Result<(Row, Cancel)> {
     let row = get(db, id)?;
     Ok(match row.run.status {
-        // Its earlier root may still run, and is owed a `finally`.
-        RunStatus::Queued | RunStatus::Waiting
-            if may_have_begun || row.has_waited || row.terms == 0 && submission(db, id)?.is_none() =>
-        {
+        // It has no root, and is owed a `finally`.
+        RunStatus::Queued | RunStatus::Waiting if row.has_waited => {
+            let sql = "UPDATE runs SET status = 'queued', cancelling = TRUE, started_at = NULL, waits_for = NULL, lacks = NULL,
+                queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END WHERE id = ?2 RETURNING *";
+            (one(db, sql, values![db.now()?, id])?, Cancel::Noted)
+        }
+        // Its earlier root may still run.
+        RunStatus::Queued | RunStatus::Waiting if may_have_begun || row.terms == 0 && submission(db, id)?.is_none() => {
             (dequeue(db, replica, &row, true)?, Cancel::Dequeued)
         }
         RunStatus::Queued => {
@@ -505,12 +513,12 @@ pub fn note_canceller(db: &dyn Db, id: &str, name: &str) -> Result {
     db.execute(sql, values![name, id])
 }
 
-/// Begins a term that needs no place.
-fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<Row> {
+/// Begins a term, whether or not there is a place.
+pub fn dequeue(db: &dyn Db, replica: &str, row: &Row, is_cancelling: bool) -> Result<Row> {
     let id = &row.run.id;
     let sql = "UPDATE runs SET status = 'running', cancelling = ?5, started_at = ?1,
         queued_at = CASE status WHEN 'waiting' THEN ?1 ELSE queued_at END, replica = ?2,
-        turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL WHERE id = ?4 RETURNING *";
+        turns = turns + 1, turn = ?3, first_turn = ?3, waits_for = NULL, wake_at = NULL WHERE id = ?4 RETURNING *";
     let term = format!("{id}-{}-{}", row.terms + 1, random_hex(TERM_BYTES)?);
     one(db, sql, values![db.now()?, replica, term, id, is_cancelling])
 }
@@ -533,7 +541,7 @@ pub fn mark_restored(db: &dyn Db, states: States, time: f64) -> Result<Vec<Row>>
     let sql = format!("UPDATE runs SET is_restored = TRUE WHERE {is_copied} AND finished_at IS NULL RETURNING *");
     let open = all(db, &sql, values![time])?;
     let mut unsupervised = open.iter().filter(|row| row.run.status != RunStatus::Running);
-    unsupervised.try_for_each(|row| dequeue(db, "", row, false).map(drop)).map(|()| open)
+    unsupervised.try_for_each(|row| dequeue(db, "", row, row.run.cancelling).map(drop)).map(|()| open)
 }
 
 pub fn mark_as_maybe_begun(db: &dyn Db, id: &str) -> Result {

@@ -9,6 +9,7 @@ use super::opening::{set, setting};
 use super::rows::{self, States};
 use super::{ID_BYTES, restores};
 use crate::folder::RunFolder;
+use crate::policy::Policy;
 use crate::{Error, Result, blocking, random_hex};
 use offshoot_graph::Release;
 use offshoot_os::file_identity;
@@ -46,9 +47,9 @@ pub struct Seal {
 }
 
 impl Seal {
-    pub async fn open(data: &Path, database: &Database) -> Result<Self> {
+    pub async fn open(data: &Path, policy: Policy, database: &Database) -> Result<Self> {
         let place = data.to_owned();
-        let noted = database.write(move |db| Noted::examine(db, &place)).await?;
+        let noted = database.write(move |db| Noted::examine(db, &place, &policy)).await?;
         noted.remove_others(data)?;
         let seal = Self { data: data.into(), noted: noted.into(), asked: 0.into(), covered: 0.into() };
         _ = seal.renew(database).await.inspect_err(super::log_failure);
@@ -76,7 +77,7 @@ impl Seal {
 
 impl Noted {
     /// If the queue is a copy, its open runs are [stopped](restores::meet), and it counts as an original from then on.
-    pub fn examine(db: &dyn Db, data: &Path) -> Result<Self> {
+    pub fn examine(db: &dyn Db, data: &Path, policy: &Policy) -> Result<Self> {
         let noted = setting(db, SETTING)?.as_deref().map(from_json::<Self>).transpose()?;
         let doubted_until = match noted {
             Some(noted) if noted.find(&data.join(FOLDER)).is_some() => return Ok(noted),
@@ -85,7 +86,7 @@ impl Noted {
         };
         if let Some(time) = doubted_until {
             log!("the queue in `{}` is a copy or a restored backup, so its open runs go no further", data.display());
-            restores::meet(db, States::Local, time)?;
+            restores::meet(db, policy, States::Local, time)?;
         }
         let identity = make(&data.join(FOLDER)).map_err(Error::cannot_write("seal the queue"))?;
         let noted = Self { name: NEW.into(), last_name: NEW.into(), identity, named_ns: None };

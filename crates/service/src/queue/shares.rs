@@ -1,9 +1,9 @@
 //! Shares the queue, and the places of running runs, fairly between teams.
 
-use super::counts;
 use super::database::{Db, values};
 use super::groups::IS_FIRST;
 use super::rows::{self, Row};
+use super::{counts, endings};
 use crate::model::RunStatus;
 use crate::{Error, Result};
 use std::collections::HashMap;
@@ -51,7 +51,7 @@ pub fn check_room(db: &dyn Db, team: &str, queued_max: u32) -> Result {
 }
 
 /// Gives each free place to the team that has fewest, or else to the one that has gone longest without a new one. It gives no
-/// more than `room`, and each team's in one statement.
+/// more than `room`, and each team's in one statement. The [`endings`] go first.
 pub fn claim(
     db: &dyn Db,
     replica: &str,
@@ -59,8 +59,9 @@ pub fn claim(
     room: u32,
     limit_of: impl Fn(&str) -> u32,
 ) -> Result<Vec<Row>> {
-    let running = counts::by_team(db, RunStatus::Running)?;
-    let free = running_max.saturating_sub(running.values().sum()).min(room);
+    let mut running = counts::by_team(db, RunStatus::Running)?;
+    let first = endings::claim(db, replica, running_max, room, &limit_of, &mut running)?;
+    let free = running_max.saturating_sub(running.values().sum()).min(room - first.len() as u32);
     let mut teams = if free > 0 { waiting_teams(db, free, &running)? } else { Vec::new() };
     for turn in 1..=free {
         let open = teams.iter_mut().filter(|it| it.given < it.startable && it.running + it.given < limit_of(&it.name));
@@ -70,5 +71,5 @@ pub fn claim(
     // So that their runs' times say the same to the next claim.
     teams.sort_by_key(|team| team.last_served);
     let sets = teams.iter().filter(|team| team.given > 0).map(|team| rows::claim(db, replica, &team.name, team.given));
-    Ok(sets.collect::<Result<Vec<_>>>()?.concat())
+    Ok([Ok(first)].into_iter().chain(sets).collect::<Result<Vec<_>>>()?.concat())
 }

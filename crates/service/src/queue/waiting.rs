@@ -5,7 +5,7 @@
 
 use super::database::{Db, values};
 use super::rows::{self, Row};
-use super::{Queue, lines, log_failure};
+use super::{Queue, endings, lines, log_failure};
 use crate::model::RunStatus;
 use crate::{Error, Result, blocking};
 use offshoot_custody::RootEnding;
@@ -21,22 +21,29 @@ const IS_DUE: &str = "(status = 'waiting' AND wake_at <= ?1 OR status = 'waiting
 pub fn park(db: &dyn Db, row: &Row, approvals: (String, f64), ending: Option<&RootEnding>) -> Result<Option<Row>> {
     let parked = ending.and_then(|ending| ending.outcome.parked.as_deref());
     let (waits_for, until) = lines::describe(parked, approvals, db.now()?);
+    if let Some(parked) = parked {
+        rows::restore_again(db, row, &parked.again)?;
+    }
     let changed = rows::park(db, row, &waits_for, until, ending.map(|ending| ending.time))?;
     changed.iter().try_for_each(|row| lines::join(db, &row.run.id, parked)).map(|()| changed)
 }
 
 pub fn wake(db: &dyn Db, id: &str) -> Result {
     db.execute("UPDATE runs SET wake_at = 0 WHERE id = ?1 AND finished_at IS NULL", values![id])?;
-    wake_due(db)
+    wake_due(db).map(drop)
 }
 
 /// The queue has accepted them before, so its limit doesn't count.
-fn wake_due(db: &dyn Db) -> Result {
+pub(super) fn wake_due(db: &dyn Db) -> Result<Vec<String>> {
+    if lines::has_any(db)? {
+        lines::tend(db)?;
+    }
     let sql = format!(
         "UPDATE runs SET status = 'queued', queued_at = ?1, started_at = NULL, waits_for = NULL, deaths = 0
         WHERE {IS_DUE} RETURNING id"
     );
-    db.column::<String>(&sql, values![db.now()?])?.iter().try_for_each(|id| db.announce(id))
+    let woken = db.column::<String>(&sql, values![db.now()?])?;
+    woken.iter().try_for_each(|id| db.announce(id)).map(|()| woken)
 }
 
 pub async fn keep_waking(queue: Arc<Queue>) {
@@ -65,12 +72,19 @@ async fn wake_on_untold_answers(queue: &Arc<Queue>) {
 }
 
 async fn wake_on_time(queue: &Arc<Queue>) {
-    let look =
-        |db: &dyn Db| db.column::<String>(&format!("SELECT id FROM runs WHERE {IS_DUE} LIMIT 1"), values![db.now()?]);
+    let look = |db: &dyn Db| {
+        let due = db.query(&format!("SELECT id FROM runs WHERE {IS_DUE} LIMIT 1"), values![db.now()?])?;
+        Ok(!due.is_empty() || lines::has_any(db)? || endings::is_any_queued(db)?)
+    };
+    let wake = |db: &dyn Db| Ok((wake_due(db)?, endings::is_any_queued(db)?));
     loop {
         tokio::time::sleep(WAKE_PERIOD).await;
-        for id in queue.database.read(look).await.unwrap_or_default() {
-            _ = queue.change(&id, |db, _| wake_due(db)).await.inspect_err(log_failure);
+        if queue.database.read(look).await.unwrap_or(false)
+            && let Ok((woken, has_endings)) = queue.database.write(wake).await.inspect_err(log_failure)
+            && (has_endings || !woken.is_empty())
+        {
+            woken.iter().for_each(|id| queue.changes.raise(id));
+            queue.dispatch.notify_one();
         }
     }
 }

@@ -127,7 +127,6 @@ impl World<'_> {
                 reason: "no place is free".into(),
                 among: Needs::default(),
                 holders: None,
-                is_excused: false,
                 is_far: self.parking.is_crowded_out,
             });
         }

@@ -259,9 +259,7 @@ impl Driver for Supervisor {
             return false;
         }
         let (queue, began) = (self.queue.clone(), Instant::now());
-        let submission = persist(|| queue.submission(&self.row.run.id)).await.unwrap_or_default();
-        let deadline = || -> crate::Result<_> { Ok(submission.given_options()?.parse()?.deadline) };
-        let deadline = deadline().unwrap_or_default();
+        let deadline = self.deadline().await;
         let Some(time_left) = self.room_wait.time_left(queue.room.free_bytes().await, deadline) else { return false };
         log!("run {} waits, since the data folder's disk is full", self.row.run.id);
         let pause = if self.had_ample_room { Duration::ZERO } else { self.room_wait.next_pause() };

@@ -50,7 +50,8 @@ impl Supervisor {
             with_note(&note, move |note| note.add(&member))
         };
         let submission = persist(|| queue.submission(&member.id)).await.unwrap_or_default();
-        let (supersedes, own) = (submission.supersede, restores::commands_outlive_root_by(&submission));
+        let (supersedes, own) =
+            (submission.supersede, restores::commands_outlive_root_by(&queue.options.policy, &submission));
         let take = async {
             if !members.contains(&member) {
                 persist(add).await;
@@ -86,7 +87,7 @@ impl Supervisor {
     pub(super) async fn outwait_commands_for_group(&self) {
         if self.row.run.group.is_some() {
             let submission = persist(|| self.queue.submission(&self.row.run.id)).await.unwrap_or_default();
-            sleep(restores::commands_outlive_root_by(&submission)).await;
+            sleep(restores::commands_outlive_root_by(&self.queue.options.policy, &submission)).await;
         }
     }
 }

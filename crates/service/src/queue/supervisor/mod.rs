@@ -22,6 +22,7 @@ use offshoot_graph::Release;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{Notify, OwnedRwLockWriteGuard};
 use tokio::task::JoinHandle;
 
@@ -33,7 +34,7 @@ struct Supervisor {
     adoption: Option<Adoption>,
     /// Set once its roots run on hosts, and this machine's folder says nothing of them.
     traces_on_host: Option<Traces>,
-    was_refused_by_host: bool,
+    host_wait: on_host::HostWait,
     /// Raised once the row is no longer in this term, which ends the supervisor where it stands. Any root carries on,
     /// for the next term to deal with.
     dismissal: Arc<Notify>,
@@ -73,7 +74,7 @@ async fn supervise(queue: Arc<Queue>, row: Row, adoption: Option<Adoption>, earl
         row,
         adoption,
         traces_on_host: None,
-        was_refused_by_host: false,
+        host_wait: Default::default(),
         dismissal: dismissal.clone(),
         roots: Default::default(),
         room_wait: RoomWait::default(),
@@ -100,6 +101,17 @@ impl Supervisor {
             self.queue.change(&self.row.run.id, move |db, _| job(db, &row))
         })
         .await
+    }
+
+    /// `None` if this release can't read them.
+    async fn options(&self) -> Option<offshoot_run::Options> {
+        let submission = persist(|| self.queue.submission(&self.row.run.id)).await.unwrap_or_default();
+        self.queue.options.policy.options_of(&submission).ok()
+    }
+
+    async fn deadline(&self) -> Duration {
+        let usual = || self.queue.options.policy.options_of(&Default::default()).ok();
+        self.options().await.or_else(usual).map_or(Duration::MAX, |options| options.deadline)
     }
 
     async fn save_for_reuse(&self, has_succeeded: bool) {
@@ -171,7 +183,7 @@ impl Supervisor {
             .unwrap_or(true)
     }
 
-    /// The names for `--again` are given to only one root, so they are forgotten before it can start.
+    /// The names for `--again` are given to only one root, so they are forgotten before it can start. One that is parked hands back the rest.
     async fn spend_again(&self) {
         if !self.row.again.is_empty() {
             self.change_row(rows::forget_again).await;

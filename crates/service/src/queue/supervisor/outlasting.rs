@@ -3,10 +3,11 @@
 use super::Supervisor;
 use super::notes::ending;
 use crate::queue::persist;
-use crate::{Error, Result, blocking};
-use offshoot_core::{Outcome, Reply, Request, Wait};
+use crate::{Error, blocking};
+use offshoot_core::{Outcome, Reply, Request, Status, Wait};
 use offshoot_custody::{Driver, Outlasted};
 use offshoot_engine::Endpoint;
+use offshoot_engine::reporting::Notice;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,7 +26,8 @@ impl Supervisor {
         let endpoint = self.endpoint().await;
         let had_begun = if endpoint.is_some() { self.has_record().await } else { self.holds_run().await };
         let ending = self.await_ending(keeper, claimed, endpoint).await;
-        Outlasted { ending, holds_run: had_begun || self.holds_run().await }
+        let parking = if ending.is_none() { self.parking().await } else { None };
+        Outlasted { ending, holds_run: had_begun || self.holds_run().await, parking }
     }
 
     async fn await_ending(
@@ -43,7 +45,7 @@ impl Supervisor {
             return ending(&self.row.run.state, keeper).await;
         }
         // The rest of a lease is for the next root to start in.
-        let patience = SILENCE_MAX.min(self.lease().await * 3 / 4);
+        let patience = SILENCE_MAX.min(self.options().await.map_or(SILENCE_MAX, |options| options.lease) * 3 / 4);
         let mut deadline = claimed + patience.saturating_sub(offshoot_custody::SILENCE_MAX);
         let (mut misses, mut vetted) = (0u32, None);
         loop {
@@ -69,6 +71,9 @@ impl Supervisor {
                 if is_last || [1, 3].contains(&(misses % LOOK_EVERY_MISSES)) {
                     if let Some(ending) = ending(&self.row.run.state, keeper).await {
                         return Some(ending);
+                    }
+                    if vetted.is_some() && self.parking().await.is_some() {
+                        return None;
                     }
                     let newer = if misses > 1 && endpoint.is_none() || is_last { self.endpoint().await } else { None };
                     match newer.filter(|newer| Some(newer) != endpoint.as_ref()) {
@@ -116,9 +121,16 @@ impl Supervisor {
         persist(look).await
     }
 
-    async fn lease(&self) -> Duration {
-        let submission = persist(|| self.queue.submission(&self.row.run.id)).await.unwrap_or_default();
-        let lease = || -> Result<_> { Ok(submission.given_options()?.parse()?.lease) };
-        lease().unwrap_or(SILENCE_MAX)
+    /// How the last root has ended, if it was parked.
+    async fn parking(&self) -> Option<Outcome> {
+        let state = self.row.run.state.clone();
+        let look = move || {
+            const ACTION: &str = "look for the run's last root";
+            let last = offshoot_storage::last_root(state.as_ref()).map_err(Error::cannot(ACTION))?;
+            last.map_or(Ok(None), |(_, number)| Notice::of_root(&state, number).map_err(Error::cannot(ACTION)))
+        };
+        // Without it, the root is only taken for dead.
+        let Ok(Some(Notice::Ended(outcome))) = blocking(look).await else { return None };
+        Some(outcome).filter(|outcome| outcome.status == Status::Cancelled && outcome.parked.is_some())
     }
 }

@@ -1,5 +1,6 @@
 //! One suite for the operations of the queue, on both of its databases.
 
+mod door;
 #[cfg(unix)]
 #[path = "../../../../storage/tests/remote/ports.rs"]
 mod ports;
@@ -16,6 +17,10 @@ use super::rows::{self, Cancel, Key, NewRun, Owner, Row};
 use super::{expiry, groups, listing, opening, parameters, shares, webhook};
 use crate::model::{RunFilter, RunStatus, Submission};
 use crate::{Error, Result};
+use door::{
+    a_parked_root_hands_back_what_it_has_not_used, an_outage_of_the_service_costs_no_deadline,
+    runs_that_are_to_end_go_first_and_keep_to_their_places,
+};
 use futures::future::join_all;
 use offshoot_core::Status;
 use offshoot_custody::Witness;
@@ -60,6 +65,9 @@ on_both!(
     places_that_are_given_at_once_are_shared_as_those_given_in_turn,
     the_counts_follow_every_change_and_are_mended_if_they_differ,
     a_term_that_has_ended_changes_nothing,
+    runs_that_are_to_end_go_first_and_keep_to_their_places,
+    an_outage_of_the_service_costs_no_deadline,
+    a_parked_root_hands_back_what_it_has_not_used,
     an_operation_whose_answer_was_lost_can_be_repeated,
     an_outage_expires_nobody_who_comes_back,
     a_search_takes_any_text_as_text,

@@ -8,3 +8,4 @@ CREATE TABLE boards (
 );
 CREATE INDEX boards_due ON boards (pipeline, due_at) WHERE due_at IS NOT NULL;
 CREATE TABLE senders (account TEXT COLLATE "C" PRIMARY KEY, replica TEXT, paused_until FLOAT8 NOT NULL DEFAULT 0);
+CREATE INDEX runs_having_waited ON runs (status, number) WHERE has_waited = TRUE;

@@ -57,6 +57,13 @@ impl Promises {
         assert!(!has_ended || self.was_resumed_by_hand.get(), "a run that had ended got a root unasked");
     }
 
+    /// For a supervisor that began at that time.
+    pub fn check_death(&self, world: &World, began_at: Duration) {
+        let has_root_since = |time| world.roots.borrow().iter().any(|root| root.started_at >= time);
+        let was_parked = world.record.borrow().parked_at().is_some_and(|at| at < began_at && !has_root_since(at));
+        assert!(!was_parked, "a root that was parked has cost a resume");
+    }
+
     /// Promise 5, between roots.
     pub fn check_leases(&self, world: &World) {
         let roots = world.roots.borrow();

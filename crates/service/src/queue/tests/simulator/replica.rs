@@ -68,7 +68,7 @@ impl Replica {
                     RunStatus::Queued => shares::claim(db, name, 1, 1, |_| 1)?,
                     RunStatus::Running => replicas::take_orphans(db, name, 1)?,
                     RunStatus::Waiting if self.world.one_in(3) => {
-                        let call = Call { runs: 1, is_excused: self.world.one_in(2) };
+                        let call = Call::of(1);
                         return lines::count(db)?
                             .iter()
                             .try_for_each(|it| lines::follow(db, it, call).map(drop))
@@ -224,6 +224,7 @@ impl Driver for Supervisor {
     }
 
     async fn count_death(&self, _: &str, ending: Option<f64>) {
+        self.world.promises.check_death(&self.world, self.began_at);
         self.world.change_row(&self.machine, |db| rows::count_death(db, &self.row, ending)).await;
     }
 
@@ -263,7 +264,8 @@ impl Driver for Supervisor {
         } else {
             self.await_silence(keeper, since).await
         };
-        Outlasted { ending, holds_run: self.holds_run().await }
+        let parked_at = self.world.ask_store(&self.machine, || self.world.record.borrow().parked_at()).await;
+        Outlasted { ending, holds_run: self.holds_run().await, parking: parked_at.map(|_| root::parked()) }
     }
 
     fn folder(&self) -> Folder {

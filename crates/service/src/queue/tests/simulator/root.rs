@@ -21,6 +21,8 @@ pub struct Record {
     failures_left: u32,
     pub parks_left: u32,
     pub has_succeeded: bool,
+    /// The last incarnation that has said that it was parked, and when it did.
+    pub parked: Option<(u32, Duration)>,
 }
 
 impl Record {
@@ -32,7 +34,13 @@ impl Record {
             failures_left: random.u32(..4),
             parks_left: 0,
             has_succeeded: false,
+            parked: None,
         }
+    }
+
+    /// If the last root has said so.
+    pub fn parked_at(&self) -> Option<Duration> {
+        self.parked.filter(|(incarnation, _)| *incarnation == self.incarnation).map(|(_, at)| at)
     }
 }
 
@@ -94,11 +102,11 @@ pub fn start(
     root
 }
 
-fn parked() -> Outcome {
+pub fn parked() -> Outcome {
     let (subgraph, needs, reason, deadline) = ("main".into(), Default::default(), "it is full".into(), Duration::MAX);
     let shortfall = Some(Shortfall { subgraph, needs, engines: 1, reason, deadline, deadline_left: deadline });
     Outcome {
-        parked: Some(Box::new(Parked { shortfall, timeout_left: None })),
+        parked: Some(Box::new(Parked { shortfall, timeout_left: None, again: Vec::new() })),
         ..Outcome::new(Status::Cancelled, "it waits")
     }
 }
@@ -196,7 +204,9 @@ impl Life {
             }
         };
         if outcome.parked.is_some() {
-            return self.save_ending(outcome, Some(Cause::Parked), None, true);
+            self.save_ending(outcome, Some(Cause::Parked), None, true);
+            let notice = || Some((self.root.incarnation.get(), self.world.tasks.now()));
+            return self.with_record(|record| record.parked = record.parked.max(notice())).await;
         }
         self.save_ending(outcome.clone(), None, None, false);
         let Ok(()) = self.lineage.end(&self.root.term, &outcome).await;

@@ -46,7 +46,7 @@ pub fn stop(site: &Site) {
 pub fn start(world: &Rc<World>) {
     let (world, site) = (world.clone(), world.site());
     world.tell("the service starts");
-    let noted = Noted::examine(site.db(), &site.data).unwrap();
+    let noted = Noted::examine(site.db(), &site.data, &Default::default()).unwrap();
     noted.remove_others(&site.data).unwrap();
     site.seal.replace(Some(noted));
     site.outdate_backups();
