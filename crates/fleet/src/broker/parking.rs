@@ -62,7 +62,7 @@ impl Broker {
         };
         if left >= LAST_CHANCE || kind.shortage.is_some() {
             left
-        } else if kind.unused() > 0 {
+        } else if kind.count(&[Stage::Starting, Stage::Overdue]) > 0 {
             // The run has lacked only a root to ask with.
             self.policy.deadline
         } else {
