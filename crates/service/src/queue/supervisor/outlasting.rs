@@ -20,29 +20,35 @@ const LOOK_EVERY_MISSES: u32 = 12;
 /// However long the run's `--lease` is.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
+/// What has become of that root.
+enum Last {
+    Ended(Outcome),
+    /// It no longer says where to reach it, and may have been parked.
+    Gone,
+    Silent,
+}
+
 impl Supervisor {
     pub(super) async fn outlast_root(&mut self, keeper: &str, claimed: Instant) -> Outlasted {
         // Asked first, since it takes a while, and the wait is counted from the claim.
         let endpoint = self.endpoint().await;
         let had_begun = if endpoint.is_some() { self.has_record().await } else { self.holds_run().await };
-        let ending = self.await_ending(keeper, claimed, endpoint).await;
-        let parking = if ending.is_none() { self.parking().await } else { None };
+        let (ending, parking) = match self.await_ending(keeper, claimed, endpoint).await {
+            Last::Ended(ending) => (Some(ending), None),
+            Last::Gone => (None, self.parking().await),
+            Last::Silent => (None, None),
+        };
         Outlasted { ending, holds_run: had_begun || self.holds_run().await, parking }
     }
 
-    async fn await_ending(
-        &mut self,
-        keeper: &str,
-        claimed: Instant,
-        mut endpoint: Option<Endpoint>,
-    ) -> Option<Outcome> {
+    async fn await_ending(&mut self, keeper: &str, claimed: Instant, mut endpoint: Option<Endpoint>) -> Last {
         if self.folder.term().is_some_and(|term| term == keeper) {
             persist(|| self.queue.end_root_with_withdrawn_rights(&self.row.run)).await;
             if let Some(root) = self.find_root().await {
                 self.watch(root, false).await;
             }
             self.send_reports().await;
-            return ending(&self.row.run.state, keeper).await;
+            return ending(&self.row.run.state, keeper).await.map_or(Last::Gone, Last::Ended);
         }
         // The rest of a lease is for the next root to start in.
         let patience = SILENCE_MAX.min(self.options().await.map_or(SILENCE_MAX, |options| options.lease) * 3 / 4);
@@ -58,7 +64,7 @@ impl Supervisor {
             if reply.is_some_and(|reply| !self.waits_for_its_replica(&reply)) {
                 if let Some(root) = endpoint.as_ref().filter(|_| vetted != endpoint) {
                     if self.queue.has_withdrawn_rights(&self.row.run, root, false) {
-                        return None;
+                        return Last::Silent;
                     }
                     vetted = endpoint.clone();
                 }
@@ -70,14 +76,15 @@ impl Supervisor {
                 // Thousands of runs may be waiting like this, so the store is asked seldom.
                 if is_last || [1, 3].contains(&(misses % LOOK_EVERY_MISSES)) {
                     if let Some(ending) = ending(&self.row.run.state, keeper).await {
-                        return Some(ending);
+                        return Last::Ended(ending);
                     }
                     if vetted.is_some() && self.parking().await.is_some() {
-                        return None;
+                        return Last::Gone;
                     }
                     let newer = if misses > 1 && endpoint.is_none() || is_last { self.endpoint().await } else { None };
+                    let last = if newer.is_none() { Last::Gone } else { Last::Silent };
                     match newer.filter(|newer| Some(newer) != endpoint.as_ref()) {
-                        None if is_last => return None,
+                        None if is_last => return last,
                         newer => endpoint = newer.or(endpoint),
                     }
                 }

@@ -264,7 +264,9 @@ impl Driver for Supervisor {
         } else {
             self.await_silence(keeper, since).await
         };
-        let parked_at = self.world.ask_store(&self.machine, || self.world.record.borrow().parked_at()).await;
+        // Only a root that no longer says where to reach it is asked after.
+        let look = || self.world.record.borrow().parked_at();
+        let parked_at = if look().is_some() { self.world.ask_store(&self.machine, look).await } else { None };
         Outlasted { ending, holds_run: self.holds_run().await, parking: parked_at.map(|_| root::parked()) }
     }
 
