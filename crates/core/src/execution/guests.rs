@@ -81,6 +81,8 @@ impl Execution {
             self.streams.expect_items();
         }
         let senders: Vec<_> = outputs.iter().map(|&output| self.streams.add_reader(output)).collect();
+        let tokens = start.keepsakes.into_iter().collect();
+        self.expect_thaws(&tokens, start.plan, &start.place.path);
         let guest = Guest {
             id: guest_id,
             place: start.place,
@@ -89,7 +91,7 @@ impl Execution {
             contest,
             failures: start.failures,
             earlier_failures: start.earlier_failures.into_iter().collect(),
-            tokens: start.keepsakes.into_iter().collect(),
+            tokens,
             premises: start.premises,
             suspects: start.suspects,
             senders: senders.clone(),

@@ -75,6 +75,7 @@ impl Execution {
             leaders: self.leaders_of(id),
             dormant: self.dormant_runner(id),
             has_dormant_once: self.has_dormant_once(id, body),
+            feeds_once: self.feeds_once(id),
             may_queue: self.may_queue(id),
             has_input: has_input(self, id),
             may_race: self.may_race(id),

@@ -11,7 +11,23 @@ use offshoot_fleet::RunnerId;
 impl Execution {
     /// Root only: those that the journal holds.
     pub fn inherit_tokens(&mut self, tokens: Tokens) {
+        self.expect_thaws(&tokens, 0, &[]);
         self.tokens = tokens;
+    }
+
+    /// For the tokens that come with a plan, which is to run at this path.
+    pub(super) fn expect_thaws(&mut self, tokens: &Tokens, plan: PlanId, path: &[u64]) {
+        for token in tokens.under(path) {
+            let step = Territory::new(&self.plans, plan, path).step(&token.place);
+            if step.is_ok_and(|(_, it)| it.contents.has(Contents::ONCE)) {
+                self.placement.expect_thaw(token.place.clone());
+            }
+        }
+    }
+
+    pub(super) fn feeds_once(&self, id: NodeId) -> bool {
+        let node = &self.nodes[id];
+        node.step().node.outputs.iter().any(|&wire| node.plan.wires[wire as usize].feeds_once)
     }
 
     fn table_around(&self, id: NodeId) -> &Tokens {

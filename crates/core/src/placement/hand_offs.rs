@@ -61,6 +61,8 @@ pub(crate) struct Subgraph {
     pub dormant: Option<RunnerId>,
     /// Whether one of those is `once` or `live`.
     pub has_dormant_once: bool,
+    /// Whether such a command may read what it gives, or wait for that.
+    pub feeds_once: bool,
 }
 
 /// Where a subgraph is meant to run.

@@ -17,7 +17,7 @@ use offshoot_fleet::RunnerId;
 use std::collections::BTreeMap;
 
 /// An earlier root's engines take a lease to fall dormant, and another item may have the runner's slot first.
-const PATIENCE_LEASES: u32 = 2;
+pub(super) const PATIENCE_LEASES: u32 = 2;
 
 #[derive(Debug)]
 struct Patience {
@@ -85,6 +85,9 @@ impl Pool {
 impl Placement {
     /// Of a command that would be frozen. It comes from the hand-off's delegate, or from below it.
     pub fn note_token(&mut self, id: HandOffId, token: &Token, is_of_once: bool) {
+        if is_of_once {
+            self.displacements.note_thawed(&token.place);
+        }
         let subgraph = &mut self.hand_offs[id].subgraph;
         if token.hand_off_length == without_keys(&subgraph.path).len() {
             subgraph.has_dormant_once |= is_of_once;
@@ -113,6 +116,11 @@ impl Placement {
     pub(super) fn await_runner(&mut self, id: HandOffId) {
         let hand_off = &mut self.hand_offs[id];
         hand_off.awaited = hand_off.subgraph.dormant.filter(|runner| !self.children.contains_key(runner));
+        if hand_off.awaited.is_some() && hand_off.subgraph.has_dormant_once {
+            let place = without_keys(&hand_off.subgraph.path);
+            self.expect_thaw(place);
+        }
+        let hand_off = &self.hand_offs[id];
         if let (Some(runner), &Home::Pool(pool)) = (hand_off.awaited, &hand_off.home) {
             let patience = self.patience_for(id, pool, runner);
             if patience.is_zero() {
@@ -160,14 +168,14 @@ impl Placement {
         let all = self.pools.iter().flat_map(|(id, pool)| pool.awaiting.0.iter().map(move |item| (id, item)));
         let is_over = |&(id, (&item, patience)): &(PoolId, (&HandOffId, &Patience))| {
             patience.until <= self.now
-                && (patience.until + DORMANCY_MAX <= self.now || !self.is_runner_at_work(id, item))
+                && (patience.until + DORMANCY_MAX <= self.now
+                    || !self.is_runner_at_work(id, item)
+                    || self.feeds_frozen(item))
         };
         for (id, item) in Vec::from_iter(all.filter(is_over).map(|(id, it)| (id, *it.0))) {
             self.stop_awaiting_runner(item);
             self.review_pool(id);
         }
-        let insisting = self.pools.iter().filter(|(_, pool)| pool.awaiting.has_frozen_once()).map(|(id, _)| id);
-        Vec::from_iter(insisting).into_iter().for_each(|id| self.review_pool(id));
         self.review_displacements();
     }
 
@@ -246,10 +254,11 @@ impl Placement {
         self.pools[id].has_room_to_grow()
     }
 
-    /// An item whose runner has come and has a free slot, which no other may take first.
+    /// An item whose runner has come and has a free slot, which no other may take first. Or one that a frozen command needs.
     pub(super) fn next_reunion(&self, pool: &Pool) -> Option<(HandOffId, EngineId)> {
         let is_due = |&id: &HandOffId| pool.waiting.contains(&(self.hand_offs[id].subgraph.items.clone(), id));
         let mut items = self.items_awaiting(pool).into_iter().filter(is_due);
-        items.find_map(|id| Some((id, pool.free_member(&self.hand_offs[id])?)))
+        let place = |id: HandOffId| Some((id, pool.free_member(&self.hand_offs[id])?));
+        items.find_map(place).or_else(|| place(self.first_feeder(pool)?))
     }
 }

@@ -1,7 +1,131 @@
 //! A `once` or `live` command that is healthy and protected survives any loss above it.
+//!
+//! Random seeds can't show that: their checker excuses the loss of such a command after any fault. Here each fault
+//! strikes only when all that are running are protected, so none is excused.
 
 use crate::story;
 use offshoot_core::Status;
+use offshoot_sim::{Dice, Hazard, Scene, over_seeds};
+
+const DEPLOYS_MAX: u64 = 5;
+/// Longer than a lease, a successor's start and the wait for a token.
+const QUIET_MS: u64 = 45_000;
+
+fn deploy(number: &str, options: &str) -> String {
+    format!(r#"exec(["deploy{number}", "prelude=9", "once=1"], once: true{options})"#)
+}
+
+fn draw_pool(dice: &mut Dice) -> String {
+    format!("pool(size: {}, slots: {}", dice.range(1..=3), dice.one_of([1, 1, 2]))
+}
+
+/// Deployments on a pool, with what may take their places: replays, earlier stages, readers, and one another.
+fn draw_program(dice: &mut Dice) -> String {
+    let own = format!("{}{})", draw_pool(dice), dice.one_of(["", "", r#", tags: ["t{n % 2}"]"#]));
+    let place = dice.one_of(["few", "few", own.as_str(), own.as_str(), "engine()"]);
+    let (count, width) = (dice.range(2..=DEPLOYS_MAX - 1), dice.range(1..=4));
+    let other = |dice: &mut Dice| dice.one_of(["on few", "on few", "on engine()", ""]);
+    let build = |dice: &mut Dice, name: &str| {
+        let (time, option) = (dice.one_of([0, 300, 3000]), dice.one_of([r#"], repeatable: true"#, "]"]));
+        format!(r#"exec(["{name}", "prelude=40", "works_ms={time}"{option})"#)
+    };
+    let after = dice.one_of(["", "", ", after: [base]"]);
+    let item = match dice.range(0..=3) {
+        0 => format!("({} {}) | {} on {place}", build(dice, "build{n}"), other(dice), deploy("{n}", after)),
+        1 => format!("{{ {} | {} }} on {place}", build(dice, "build{n}"), deploy("{n}", after)),
+        _ => format!("{} on {place}", deploy("{n}", after)),
+    };
+    let mut body = format!("let few = {})\n", draw_pool(dice));
+    if !after.is_empty() {
+        body += &format!("let base = range(2) | each(n => {} on few)\n", build(dice, "base{n}"));
+    }
+    body += &format!("let all = range({count}) | each(n => {item}, width: {width})\n");
+    let mut result = dice.one_of(["all", "all", "concat(all, bytes(\"end\"))"]).to_owned();
+    if !after.is_empty() {
+        result = format!("concat({result}, base)");
+    }
+    if dice.percent(60) {
+        result = format!(r#"({result} | exec(["sum", "differs_from=0"]) {})"#, other(dice));
+    }
+    let rival = match dice.range(0..=3) {
+        0 => Some(deploy(&(DEPLOYS_MAX - 1).to_string(), ", beside: [all]")),
+        1 => Some(r#"exec(["hog", "prelude=9", "works_ms=150000"], check: false)"#.to_owned()),
+        _ => None,
+    };
+    if let Some(rival) = rival {
+        body += &format!("let rival = {rival} on few\n");
+        result = format!("concat({result}, rival.stdout)");
+    }
+    format!("let parent = {{\n{body}{result}\n}} {}\nparent | write(\"out\")", dice.one_of(["", "on engine()"]))
+}
+
+fn deploys() -> impl Iterator<Item = String> {
+    (0..DEPLOYS_MAX).map(|number| format!("deploy{number}"))
+}
+
+fn wait_until_quiet(run: &mut Scene<'_>) {
+    let starts = |run: &Scene<'_>| deploys().map(|it| run.starts(&it)).sum::<usize>();
+    let mut before = None;
+    while before.replace(starts(run)) != Some(starts(run)) {
+        run.wait_ms(QUIET_MS);
+    }
+}
+
+fn strike_above(run: &mut Scene<'_>, dice: &mut Dice) {
+    let root = run.root();
+    let parent = run.hosts("parent").pop().filter(|it| run.engines().contains(it));
+    let victim = parent.filter(|_| dice.percent(50)).unwrap_or(root);
+    match dice.range(0..=2) {
+        0 => {
+            run.freeze(victim);
+            run.wait_ms(dice.range(11_000..=17_000));
+            run.thaw(victim);
+        }
+        1 if victim != root => run.strike(Hazard::Vanish, victim),
+        _ => run.kill(victim),
+    }
+}
+
+fn assert_no_root_failed(run: &Scene<'_>, about: &str) {
+    assert!(run.outcomes().iter().all(|it| it.status == Status::Succeeded), "{:?}\n{about}", run.outcomes());
+}
+
+/// `OFFSHOOT_FROZEN_SEEDS=FROM..TO` gives others.
+#[test]
+fn none_is_lost_in_random_programs() {
+    let seeds = std::env::var("OFFSHOOT_FROZEN_SEEDS").unwrap_or("0..300".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    let thaws = over_seeds(from.parse().unwrap()..to.parse().unwrap(), |seed| {
+        std::panic::catch_unwind(|| count_thaws(seed)).map_err(|_| seed)
+    });
+    let failed = Vec::from_iter(thaws.iter().filter_map(|it| it.err()));
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+    assert!(thaws.iter().flatten().sum::<u64>() > thaws.len() as u64);
+}
+
+fn count_thaws(seed: u64) -> u64 {
+    let program = draw_program(&mut Dice::new(seed, "program"));
+    let thaws = std::cell::Cell::new(0);
+    story(&program).with_dormancy().tell_with(seed, |run| {
+        let mut dice = Dice::new(seed, "faults");
+        deploys().for_each(|it| run.keep_running(&it));
+        wait_until_quiet(run);
+        while run.outcomes().is_empty() {
+            let running = Vec::from_iter(deploys().filter(|it| run.running(it) > 0));
+            if !running.is_empty() && dice.percent(70) {
+                strike_above(run, &mut dice);
+                if dice.percent(70) {
+                    wait_until_quiet(run);
+                }
+            }
+            dice.pick(&running).into_iter().for_each(|it| run.let_exit(&it));
+            wait_until_quiet(run);
+        }
+        assert_no_root_failed(run, &program);
+        thaws.set(run.count("commands thawed"));
+    });
+    thaws.get()
+}
 
 #[test]
 fn a_failure_that_comes_to_an_orphan_is_kept() {
