@@ -10,5 +10,5 @@ Group: 8
 - **Cause.** A full lineage asks for its oldest lost item again, from that item's start. Only a position inside an item counted as wanting it, so it was
   joined as a hole once more, and asked for once more.
 - **Fix.** A full lineage wants all its items whole (`execution/each/keeping.rs`). Lost builds that no pack needs are then made again, as in 0.5.0.
-- **Test.** None runs in CI: no story was found that fills the lineage while it has a hole. With that branch forced in the simulator, 4 of 16 runs spun,
-  and those four ended with the fix. The real runs can't confirm it, since on the commit before the fix none of 32 spun.
+- **Test.** `crates/sim/tests/stories/editions/full_lineage.rs`, which spins without the fix. Builds alone never fill a lineage, since their chunks
+  come home at half of it. One pack with thousands of chunks does. The real runs can't confirm the fix, since on the commit before it none of 32 spun.

@@ -5,7 +5,7 @@
 //! What is needed follows from positions alone: it is traced from the step to whatever always runs to its end, and
 //! across engines by asking. None of this is kept, since a replay comes to the same failure.
 
-use super::fetching_ahead::awaits_as_files;
+use super::fetching_ahead::awaits_as_input;
 use super::{Consumer, Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::checkpoints::{Cut, End};
 use crate::streams::{ReaderId, StreamId};
@@ -237,7 +237,7 @@ impl Execution {
                 }
             }
             State::Builtin(_) | State::Command(_) => self.need_of_frame(frame, trace),
-            State::Scope(_) if self.dry.holds(id) || awaits_as_files(self, id, reader) => {
+            State::Scope(_) if self.dry.holds(id) || awaits_as_input(self, id, reader) => {
                 self.need_of_frame(frame, trace)
             }
             State::Waiting if !is_input => self.need_of_frame(frame, trace),

@@ -10,7 +10,7 @@ use crate::Time;
 use crate::placement::{HandOffId, Supply};
 use crate::plan::Contents;
 use crate::streams::{Errand, ReaderId, StreamId, Streams};
-use offshoot_graph::{CommandOption, Op};
+use offshoot_graph::{Command, CommandOption, Node, Op};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Laying out more takes over a second, which is worth a slot that nobody else wants.
@@ -50,14 +50,19 @@ struct Reader {
     may_be_held: bool,
 }
 
+/// The step of a scope that is its only command.
+fn only_command(execution: &Execution, id: NodeId) -> Option<(&Node, &Command)> {
+    let Op::Scope { body, .. } = execution.nodes[id].step().node.op else { return None };
+    let mut commands = execution.plans[&body].steps.iter().filter(|step| step.contents.has(Contents::COMMAND));
+    let (Some(only), None) = (commands.next(), commands.next()) else { return None };
+    if let Op::Command(command) = &only.node.op { Some((&only.node, command)) } else { None }
+}
+
 /// The `files` of a scope's only command, if they come from a pool that it may be in itself.
 fn files_of(execution: &Execution, id: NodeId) -> Option<StreamId> {
     let (node, step) = (&execution.nodes[id], execution.nodes[id].step());
-    let Op::Scope { body, .. } = step.node.op else { return None };
-    let mut commands = execution.plans[&body].steps.iter().filter(|step| step.contents.has(Contents::COMMAND));
-    let (Some(only), None) = (commands.next(), commands.next()) else { return None };
-    let Op::Command(command) = &only.node.op else { return None };
-    let (&port, _) = only.node.inputs.iter().zip(command.inputs()).find(|(_, it)| *it == CommandOption::Files)?;
+    let (only, command) = only_command(execution, id)?;
+    let (&port, _) = only.inputs.iter().zip(command.inputs()).find(|(_, it)| *it == CommandOption::Files)?;
     let (&wire, &reader) = step.node.inputs.get(port as usize).zip(node.inputs().get(port as usize))?;
     let is_pooled = node.plan.wires[wire as usize].risks.has(Contents::POOLED) && execution.is_in_unordered_pool(id);
     // A worker takes them only once.
@@ -78,9 +83,12 @@ pub(super) fn only_awaits_files(execution: &Execution, id: NodeId) -> bool {
 }
 
 /// Whether the scope waits for a slot, and its command will read all that this reader gives it. No engine can say so yet.
-pub(super) fn awaits_as_files(execution: &Execution, id: NodeId, reader: ReaderId) -> bool {
-    let waiting = execution.hand_off_at(id).and_then(|hand_off| execution.fetching_ahead.readers.get(&hand_off));
-    waiting.is_some_and(|it| it.files == execution.streams.stream_of(reader))
+pub(super) fn awaits_as_input(execution: &Execution, id: NodeId, reader: ReaderId) -> bool {
+    let is_waiting = execution.hand_off_at(id).is_some_and(|it| execution.placement.delegate_of(it).is_none());
+    let is_its_reader = |&port: &u32| execution.nodes[id].inputs().get(port as usize) == Some(&reader);
+    is_waiting
+        && execution.is_in_unordered_pool(id)
+        && only_command(execution, id).is_some_and(|(only, _)| only.inputs.iter().any(is_its_reader))
 }
 
 /// How many items an `each` may begin beyond its `width`, when all of their commands are in this hand-off to a named pool.

@@ -4,7 +4,7 @@
 use super::each::has_items_to_start;
 use super::fetching_ahead;
 use super::hand_offs::pool_owner;
-use super::{Execution, FrameId, NodeId, Parent, Producer};
+use super::{Execution, FrameId, NodeId, Parent, Producer, State};
 use crate::checkpoints::Path;
 use crate::placement::{HandOffId, PoolLifetime, Supply};
 use crate::plan::{Contents, reads};
@@ -201,7 +201,25 @@ impl Execution {
             let id = self.hand_offs[hand_off];
             if self.placement.delegate_of(hand_off).is_none() && self.supply_while_waiting(id) == Supply::Flowing {
                 self.placement.set_supply(hand_off, Supply::Flowing, self.supplied_bytes(id));
+                if !self.may_need_slot_upstream(id) {
+                    self.placement.admit(hand_off);
+                }
             }
         }
+    }
+
+    /// Whether the rest of a hand-off's input may have to come from a pool's user. Built-ins here need no slot.
+    fn may_need_slot_upstream(&self, id: NodeId) -> bool {
+        let (mut pending, mut seen) = (self.pooled_inputs(id), BTreeSet::new());
+        while let Some(stream) = pending.pop() {
+            if self.streams.head(stream).ended() || !seen.insert(stream) {
+                continue;
+            }
+            let node =
+                if let Some(&Producer::Node(it)) = self.producers.get(stream) { self.nodes.get(it) } else { None };
+            let Some(node) = node.filter(|it| matches!(it.state, State::Builtin(_))) else { return true };
+            pending.extend(node.inputs().iter().map(|&reader| self.streams.stream_of(reader)));
+        }
+        false
     }
 }

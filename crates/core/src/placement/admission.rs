@@ -4,7 +4,7 @@
 //! what is already flowing, in a slot that nobody else wants and that isn't the last. An `each` wants as many as its width,
 //! also between two items. If inputs have to be made again, their readers give way to those that wait to make them.
 
-use super::hand_offs::Site;
+use super::hand_offs::{HandOff, Site};
 use super::pools::{Pool, PoolLifetime};
 use super::{HandOffId, Home, Placement, PoolId, Subgraph};
 use crate::MoveReason;
@@ -73,10 +73,17 @@ impl Placement {
             let user = &self.hand_offs[*it].subgraph;
             user.supply == Supply::Flowing && (has_slot || user.has_unending_supply)
         };
-        if let Some(entry) = pool.early.iter().find(is_due).cloned() {
-            self.pools[id].early.remove(&entry);
-            self.pools[id].set_waiting(entry.1, &self.hand_offs[entry.1].subgraph, true);
-            self.review_pool(id);
+        if let Some(&(_, user)) = pool.early.iter().find(is_due) {
+            self.admit(user);
+        }
+    }
+
+    /// Has an early user wait for a slot as any other does, until its supply changes.
+    pub fn admit(&mut self, id: HandOffId) {
+        let HandOff { home: Home::Pool(pool), subgraph, .. } = &self.hand_offs[id] else { return };
+        if self.pools[*pool].early.remove(&(subgraph.items.clone(), id)) {
+            self.pools[*pool].set_waiting(id, subgraph, true);
+            self.review_pool(*pool);
         }
     }
 
@@ -196,12 +203,9 @@ impl Placement {
             return self.recall_to_share(queued);
         }
         let helpers = pool.waiting.iter().chain(&pool.early).filter(|(_, it)| could_help(*it));
-        let Some(entry) = helpers.min_by_key(|(_, it)| &self.hand_offs[*it].subgraph.path).cloned() else {
-            return;
-        };
-        self.pools[id].early.remove(&entry);
-        self.pools[id].set_waiting(entry.1, &self.hand_offs[entry.1].subgraph, true);
-        self.share_slot(id, entry.1);
+        let Some(&(_, first)) = helpers.min_by_key(|(_, it)| &self.hand_offs[*it].subgraph.path) else { return };
+        self.admit(first);
+        self.share_slot(id, first);
         self.review_pool(id);
     }
 }

@@ -1,5 +1,7 @@
 //! A build that is made again takes back only the items that took its files.
 
+mod full_lineage;
+
 use crate::story;
 use offshoot_core::EngineId;
 use offshoot_sim::generate::packing;

@@ -1,5 +1,7 @@
 //! Steps that share a pool by its name, and read one another's output.
 
+mod slots;
+
 use crate::story;
 use offshoot_sim::{Scene, Story};
 
