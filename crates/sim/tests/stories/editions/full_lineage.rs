@@ -3,7 +3,7 @@
 use super::{host_of, lend};
 use crate::story;
 
-/// Only the last pack wants the first build's file, and the third gives so many chunks that their traces fill the share.
+/// The first packs want none of the first builds' files, and the third gives so many chunks that their traces fill the share.
 #[test]
 fn the_hole_is_made_again_and_the_run_goes_on() {
     story(
@@ -25,8 +25,8 @@ fn the_hole_is_made_again_and_the_run_goes_on() {
         let maker = host_of(run, "build0");
         run.until(|run| run.starts("pack1") > 0);
         run.kill(maker);
-        run.until(|run| run.starts("build0") == 2);
+        run.finish();
 
-        assert_eq!(run.starts("pack11"), 0);
+        assert_eq!((run.outcomes().len(), run.most_starts()), (1, 2));
     });
 }
