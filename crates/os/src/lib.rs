@@ -81,4 +81,4 @@ pub use stdio::{
     Patient, file_behind, is_stdin_piped, is_stdout_piped, reopen_stdout, stdout_has_room, write_what_fits,
 };
 pub use trees::{create_dir_with_mode, may_have_holes, name_count, next_data, set_modified, time_of_last_change};
-pub use unchanged::{dates_every_change, has_no_writer, own_user};
+pub use unchanged::{dates_every_change, has_no_writer, own_user, written_below};

@@ -48,6 +48,25 @@ pub fn has_writer(path: &Path) -> Option<bool> {
     None
 }
 
+/// For files of which [`has_writer`] doesn't tell: the real paths below a real `folder` that this user's processes have open
+/// for writing, or mapped so. Only Linux tells, and only of this machine.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn written_below(folder: &Path) -> std::collections::HashSet<std::path::PathBuf> {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::unix::fs::MetadataExt;
+        let entries = |folder: std::path::PathBuf| folder.read_dir().into_iter().flatten().flatten();
+        let processes = entries("/proc".into()).filter(|it| it.file_name().to_string_lossy().parse::<u32>().is_ok());
+        // Each link's own mode says how its file was opened.
+        let links =
+            processes.flat_map(|process| ["fd", "map_files"].map(|it| process.path().join(it))).flat_map(entries);
+        let written = links.filter(|link| link.metadata().is_ok_and(|it| it.mode() & 0o200 != 0));
+        written.filter_map(|link| link.path().read_link().ok()).filter(|path| path.starts_with(folder)).collect()
+    }
+    #[cfg(not(target_os = "linux"))]
+    Default::default()
+}
+
 /// This process's user id. On Windows each user has a temporary folder of their own, and it is 0.
 pub fn own_user() -> u32 {
     #[cfg(unix)]

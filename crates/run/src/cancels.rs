@@ -53,6 +53,11 @@ impl CancelNote {
         serde_json::from_slice(&notes::read_within(&self.0, patience).ok()??).ok()
     }
 
+    /// `None` if the store doesn't say in time.
+    pub fn is_asked_within(&self, patience: Duration) -> Option<bool> {
+        notes::read_within(&self.0, patience).ok().map(|note| note == Some(encode(Cancel::Asked)))
+    }
+
     /// If that fails, whoever has asked says that the root gave no answer.
     pub fn answer(&self, answer: Cancel) {
         _ = notes::write(&self.0, encode(answer));

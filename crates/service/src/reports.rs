@@ -72,7 +72,7 @@ pub async fn send_rest(folder: &RunFolder, state: &str, term: Option<&Term>) {
 }
 
 /// Sends a root's last words. They follow another root's only if the caller still `has_run`.
-fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
+pub fn after_root(folder: &RunFolder, state: &str, has_run: bool) -> Result {
     let send = || {
         let mut outbox = Outbox::open(&folder.path, state)?;
         if has_run && folder.ending().is_some_and(|ending| ending.outcome.status == Status::Succeeded) {

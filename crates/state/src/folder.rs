@@ -143,10 +143,19 @@ impl Folder {
 
     /// Makes the last range of a file outlast this machine, if the folder is meant to.
     pub fn mirror(&self, path: &Path, range: Range<u64>) -> Result<()> {
+        let file = self.is_mirrored().then(|| File::open(path)).transpose().cant("read", path)?;
+        file.map_or(Ok(()), |file| self.mirror_open(&file, path, range))
+    }
+
+    /// The same for a file that is open. After a restore of the folder, its `path` leads to an older one.
+    pub fn mirror_open(&self, file: &File, path: &Path, range: Range<u64>) -> Result<()> {
         let Some((mirror, name)) = self.mirror_of(path) else { return Ok(()) };
         let start = mirror.start_for(&name, &range);
-        let data = File::open(path).and_then(|file| read_at(&file, start, (range.end - start) as usize));
-        mirror.save(&name, start, data.cant("read", path)?)
+        let data = read_at(file, start, (range.end - start) as usize).cant("read", path)?;
+        if start + (data.len() as u64) < range.end {
+            return fail(format!("`{}` has been cut short or replaced", path.display()));
+        }
+        mirror.save(&name, start, data)
     }
 
     /// Removes a file that counts against the quota, if it can.

@@ -99,6 +99,8 @@ pub async fn write(
                     let covers_work = !acks.is_empty() || !offshoot_core::is_lease(&group.record);
                     let ready = ready.and_then(|()| if covers_work { before_commit() } else { Ok(()) });
                     let result = ready.and_then(|()| store.commit(&group.record, &acks));
+                    // Its own files may have gone meanwhile, which is no failure of the run.
+                    result.is_err().then(|| exit_if_displaced(store));
                     store.when_printed(|_| super::reporting::note_growth());
                     has_claimed |= has_claim;
                     (saves_on, may_be_revoked) = (result.is_err(), is_revocable);

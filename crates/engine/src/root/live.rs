@@ -74,7 +74,8 @@ pub struct Live {
 struct Writers {
     journal: mpsc::Receiver<()>,
     log: mpsc::Receiver<Result<(), Fault>>,
-    events: mpsc::Receiver<()>,
+    /// Of the state's file, and of any copy.
+    events: Vec<mpsc::Receiver<()>>,
 }
 
 impl Live {
@@ -285,16 +286,15 @@ impl Live {
                 Some(standing::LOOK_PERIOD)
             });
         }
-        let events_copy = events_copy.map(|copy| root.events.relay(copy, &root.state)).transpose();
+        let events_copy = events_copy.map(|copy| root.events.add_copy(copy, &root.state)).transpose();
         let events_copy = events_copy.map_err(cannot("write the run's events"))?;
         let (writers, journal, log) = Writers::start(
             root,
             &driver,
             (&ownership, &interruption, standing.clone()),
-            [events].into_iter().chain(events_copy).collect(),
+            (events, events_copy),
             log_writer,
             launch.echo,
-            launch.is_served,
         )
         .map_err(cannot("write in the state folder"))?;
         if root.store.can_be_taken_over() {
@@ -503,9 +503,11 @@ impl Live {
             returns &= !has_failed;
         }
         root.events.close((!returns).then(|| outcome.clone()), added_engine_seconds, kinds);
-        while writers.events.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
-            && !Stderr::is_out_of_patience()
-        {}
+        for writer in &writers.events {
+            while writer.recv_timeout(LAST_EVENTS_WAIT) == Err(mpsc::RecvTimeoutError::Timeout)
+                && !Stderr::is_out_of_patience()
+            {}
+        }
         if let Some(state) = reports_to.filter(|_| loss.is_none()) {
             _ = reporting::send().and_then(|()| Notice::Ended(outcome.clone()).post(&state, root.store.incarnation()));
         }
@@ -513,8 +515,12 @@ impl Live {
         if let Some(Err(error)) = term.filter(|_| loss.is_none() && !owes_finally).map(|term| term.end(&outcome)) {
             crate::warn(format!("cannot tell standbys that the run has ended: {error}"));
         }
-        if has_failed && has_finally && !is_served && loss == Some(Loss::OutOfTouch) {
-            outcome.message += &format!("\n`finally` did not finish: {}", Loss::OutOfTouch.outcome().message);
+        let has_ended = has_failed || outcome.status == Status::Cancelled;
+        if has_ended && has_finally && !is_served && loss == Some(Loss::OutOfTouch) {
+            let (why, state) = (Loss::OutOfTouch.outcome().message, root.place.display());
+            outcome.message += &format!(
+                "\n`finally` did not finish: {why}. Once the store is back, `offshoot cancel {state}` runs it"
+            );
             outcome.is_finally_unfinished = true;
         }
         ownership.answer_cancel(loss.is_none().then_some(outcome.status));
@@ -531,10 +537,9 @@ impl Writers {
         root: &Root,
         driver: &Driver,
         (ownership, interruption, standing): (&Watch, &Interruption, Standing),
-        files: Vec<EventFile>,
+        (file, copy): (EventFile, Option<EventFile>),
         log_writer: LogWriter,
         echo: Box<dyn io::Write + Send>,
-        is_served: bool,
     ) -> io::Result<(Self, Sender<JournalOrder>, Sender<LogInput>)> {
         let ((orders, order_queue), (printed, printed_queue)) = (intermittent::channel(), intermittent::channel());
         let (store, events) = (root.store(), root.events.clone());
@@ -543,7 +548,7 @@ impl Writers {
         let (unsent, unread) = (events.clone(), events.clone());
         // What a commit covers never runs again, so no later root would write its log or its events.
         let report = move || {
-            is_served.then(|| unsent.flush());
+            unsent.flush();
             reporting::send().map_err(|error| write_fault("reports", &error))
         };
         let journal = spawn("journal", driver, |driver| async move {
@@ -563,14 +568,23 @@ impl Writers {
             let failed = |error: &io::Error| driver.hand_in([Input::Fault(write_fault("log", error))]);
             log_writer.run(printed_queue, echo, saved, failed).await.map_err(|error| write_fault("log", &error))
         })?;
-        let events = spawn("events", driver, |driver| async move {
-            let failed = |error| match driver.has_ended() {
-                true => crate::warn(format!("cannot write the run's last events: {error}")),
-                false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
-            };
+        let failed = |driver: &Driver, error| match driver.has_ended() {
+            true => crate::warn(format!("cannot write the run's last events: {error}")),
+            false => driver.hand_in([Input::Fault(write_fault("events", &error))]),
+        };
+        let own = spawn("events", driver, |driver| async move {
             events.hold_back(driver.clone());
-            events.write_to(files, failed).await;
-        })?;
+            events.write_to(file, |error| failed(&driver, error)).await;
+        });
+        let copier = copy.map(|copy| {
+            let events = root.events.clone();
+            spawn(
+                "events copy",
+                driver,
+                |driver| async move { events.write_copy(copy, |error| failed(&driver, error)) },
+            )
+        });
+        let events = [own].into_iter().chain(copier).collect::<io::Result<_>>()?;
         Ok((Self { journal, log, events }, orders, printed))
     }
 }

@@ -14,7 +14,7 @@ use offshoot_storage::{Ownership, Store};
 use offshoot_treatment::Fault;
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -85,6 +85,8 @@ pub struct Letterbox {
     is_served: bool,
     /// It is locked while it answers.
     answer: Mutex<Option<Cancel>>,
+    /// The core has a cancel from here, and is about to hear that the store is back.
+    is_delivering: Flag,
 }
 
 impl Letterbox {
@@ -96,6 +98,7 @@ impl Letterbox {
             reception: root.reception.clone(),
             is_served,
             answer,
+            is_delivering: Flag::default(),
         }
     }
 
@@ -108,6 +111,12 @@ impl Letterbox {
             }
             note.answer(*answer.insert(if self.is_served { Cancel::Refused } else { Cancel::Heard }));
         }
+    }
+
+    /// Whether the core is due a cancel. `None` if the store doesn't say.
+    fn has_cancel(&self, patience: Duration) -> Option<bool> {
+        let note = self.note.as_ref().filter(|_| !self.is_served && !self.reception.is_cancelled());
+        note.map_or(Some(false), |note| note.is_asked_within(patience))
     }
 
     fn close(&self, status: Status) {
@@ -180,7 +189,9 @@ impl Watch {
                 runtime.spawn_blocking(move || watch.ask(pulses.as_ref(), |answer| _ = answered.send(answer)));
             }
             let (hold, now) = (&lookout.hold, offshoot_os::now());
-            let is_impatient = || self.letterbox.reception.is_cancelled() || offshoot_s3::limits::is_ending();
+            let is_store_back = || self.letterbox.is_delivering.load(SeqCst) || !answers.is_empty();
+            let is_impatient =
+                || self.letterbox.reception.is_cancelled() && !is_store_back() || offshoot_s3::limits::is_ending();
             self.holds_still.store(hold.time_unsure().is_some(), Relaxed);
             let loss = match (hold.certainty(now), hold.time_unsure()) {
                 (Certainty::Lost, _) => Some(Loss::Replaced),
@@ -210,12 +221,20 @@ impl Watch {
 
     /// It gives no answer after a lease. The time of one is that of a pulse, if it has any.
     fn ask(&self, pulses: Option<&Pulses>, answer: impl FnOnce(Answer)) {
+        // An answer lets a root that holds still go on, so a cancel must come before it.
+        let has_cancel =
+            if self.holds_still.load(Relaxed) { self.letterbox.has_cancel(self.lease) } else { Some(false) };
         let began = offshoot_os::now();
         let time = pulses.map_or(Some(began), |pulses| Some(self.recent_pulse(pulses, self.lease / 2)?.time));
         let time_left = || self.lease.saturating_sub(offshoot_os::now() - began);
         match self.store.ownership(time_left()) {
             Ownership::Ours => {
-                time.map(Answer::OursAfter).map(answer);
+                if has_cancel == Some(true) {
+                    self.letterbox.is_delivering.store(true, SeqCst);
+                    drop(self.letterbox.reception.ask(Request::Cancel));
+                }
+                time.filter(|_| has_cancel.is_some()).map(Answer::OursAfter).map(answer);
+                self.letterbox.is_delivering.store(false, SeqCst);
                 self.letterbox.look(self.lease);
             }
             Ownership::Replaced | Ownership::Doubled => answer(Answer::Fenced),

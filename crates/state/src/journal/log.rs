@@ -120,7 +120,7 @@ impl Log {
         }
         let outcome = match self.folder.is_mirrored() {
             true if durable == len => Ok(()),
-            true => self.folder.mirror(&self.path, durable..len),
+            true => self.folder.mirror_open(&self.file, &self.path, durable..len),
             false => self.sync_locally(*named).cant("sync", &self.path),
         };
         *named = true;

@@ -73,7 +73,12 @@ impl ItemFolder {
 }
 
 fn find_open_file(kept: &Glob, work: &Path) -> io::Result<Option<String>> {
-    let is_open = |it: &Found| it.metadata.is_file() && has_writer(&it.on_disk) == Some(true);
+    let written = std::cell::LazyCell::new(|| {
+        work.canonicalize().map(|real| offshoot_os::written_below(&real)).unwrap_or_default()
+    });
+    let is_listed = |file: &Path| file.canonicalize().is_ok_and(|real| written.contains(&real));
+    let is_open =
+        |it: &Found| it.metadata.is_file() && has_writer(&it.on_disk).unwrap_or_else(|| is_listed(&it.on_disk));
     let open = kept.walk(work, None).find(|found| found.as_ref().map_or(true, is_open)).transpose()?;
     Ok(open.map(|it| String::from_utf8_lossy(&it.path).into()))
 }

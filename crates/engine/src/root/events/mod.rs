@@ -47,11 +47,15 @@ struct Shared {
     /// Ends the pause after a write, so that a flush or the run's end doesn't wait for it.
     hurried: Condvar,
     written: Condvar,
+    /// For the writer of the user's copy.
+    passed_on: Condvar,
 }
 
 #[derive(Default)]
 struct Backlog {
     lines: Vec<u8>,
+    /// Those that only the user's copy lacks, and whether they are the last.
+    for_copy: Option<(Vec<u8>, bool)>,
     progress: Progress,
     is_writing: bool,
     /// Whether a flush waits for `lines`.
@@ -98,7 +102,7 @@ impl Events {
     }
 
     fn review_lag(&self, backlog: &mut Backlog) {
-        let lags = backlog.lines.len() > BACKLOG_BYTES_MAX;
+        let lags = backlog.lines.len() + backlog.for_copy.as_ref().map_or(0, |it| it.0.len()) > BACKLOG_BYTES_MAX;
         if let Some(driver) = &backlog.driver
             && std::mem::replace(&mut backlog.lags, lags) != lags
         {
@@ -127,9 +131,11 @@ impl Events {
         self.stop_waiting_for_reader();
     }
 
-    /// Lets the run stop waiting for the reader of `copy`, if that is a pipe. What it hasn't taken is then kept in `folder`.
-    pub(super) fn relay(&self, mut copy: EventFile, folder: &Path) -> io::Result<EventFile> {
-        self.0.backlog.lock().relay = copy.relay_if_pipe(folder)?;
+    /// Readies `copy` for [`Self::write_copy`]. If it is a pipe, the run can stop waiting for its reader, and what that hasn't
+    /// taken is then kept in `folder`.
+    pub(super) fn add_copy(&self, mut copy: EventFile, folder: &Path) -> io::Result<EventFile> {
+        let mut backlog = self.0.backlog.lock();
+        (backlog.relay, backlog.for_copy) = (copy.relay_if_pipe(folder)?, Some(Default::default()));
         Ok(copy)
     }
 
@@ -139,7 +145,7 @@ impl Events {
         relay.inspect(Relay::release);
     }
 
-    /// Returns once the files have the events so far. They must have a writer.
+    /// Returns once the state's file has the events so far. It must have a writer.
     pub fn flush(&self) {
         let mut backlog = self.0.backlog.lock();
         backlog.is_awaited = !backlog.lines.is_empty();
@@ -167,16 +173,16 @@ impl Events {
         Some(backlog.closed)
     }
 
-    /// Writes events until the last. After a failure it carries on, so that the other files learn how the run ended.
-    pub async fn write_to(&self, mut files: Vec<EventFile>, failed: impl Fn(io::Error)) {
-        let mut lines = Vec::new();
+    /// Writes events until the last. After a failure it carries on, so that the copy learns how the run ended.
+    pub async fn write_to(&self, file: EventFile, failed: impl Fn(io::Error)) {
+        let (mut file, mut lines) = (Some(file), Vec::new());
         loop {
             let Some(closed) = self.take(&mut lines) else {
                 self.0.bell.notified().await;
                 continue;
             };
-            files.retain_mut(|file| file.write(&lines, closed).map_err(&failed).is_ok());
-            self.0.backlog.lock().is_writing = false;
+            file.take_if(|file| file.write(&lines, closed).map_err(&failed).is_err());
+            self.pass_on(&lines, closed);
             self.0.written.notify_all();
             super::reporting::note_write();
             if closed {
@@ -185,6 +191,33 @@ impl Events {
             let pause = if lines.len() >= BUSY_BYTES { BUSY_GATHER } else { GATHER };
             lines.clear();
             self.0.hurried.wait_while_for(&mut self.0.backlog.lock(), |it| !it.closed && !it.is_awaited, pause);
+        }
+    }
+
+    fn pass_on(&self, lines: &[u8], closed: bool) {
+        let mut backlog = self.0.backlog.lock();
+        backlog.is_writing = false;
+        if let Some((unwritten, are_last)) = &mut backlog.for_copy {
+            unwritten.extend(lines);
+            *are_last = closed;
+            self.review_lag(&mut backlog);
+            self.0.passed_on.notify_one();
+        }
+    }
+
+    /// It has a thread of its own, since a commit waits for the state's file and must not wait for a reader of this.
+    pub fn write_copy(&self, copy: EventFile, failed: impl Fn(io::Error)) {
+        let mut copy = Some(copy);
+        loop {
+            let mut backlog = self.0.backlog.lock();
+            self.0.passed_on.wait_while(&mut backlog, |it| it.for_copy == Some(Default::default()));
+            let (lines, are_last) = backlog.for_copy.replace(Default::default()).expect("the copy has been added");
+            self.review_lag(&mut backlog);
+            drop(backlog);
+            copy.take_if(|copy| copy.write(&lines, are_last).map_err(&failed).is_err());
+            if are_last {
+                return;
+            }
         }
     }
 }
@@ -252,7 +285,7 @@ mod tests {
         events.add(Event::EngineLost { engine: 1_000_000_001, reason: "a \"b\"\n".into() }.into());
         events.close(Some(Outcome::new(Status::NoEngine, "none")), 0.0, Vec::new());
         events.add(Event::EngineFinished { engine: 1 }.into());
-        events.write_to(vec![opened], |error| panic!("{error}")).now_or_never().unwrap();
+        events.write_to(opened, |error| panic!("{error}")).now_or_never().unwrap();
 
         let text = std::fs::read_to_string(&file).unwrap();
         let mut lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();

@@ -30,6 +30,18 @@ const USUAL_PACKET: u32 = 1500;
 const PATIENCE: &str = "ct timeout patient { protocol tcp; l3proto ip;
     policy = { established: 432000, fin_wait: 432000, close_wait: 432000, retrans: 432000, unack: 432000, last_ack: 300 }; }";
 
+/// The kernel takes a FIN that is sent again for the other side's, and forgets the connection two minutes later. So such a FIN
+/// passes it as an URG, with the pointer that keeps its checksum right. A sender waits up to two minutes before it tries again.
+const RESENT_FINS: &str = "
+    add set TABLE finished { type ipv4_addr . inet_service . ipv4_addr . inet_service; flags dynamic, timeout; timeout 3m; size 1048576; }
+    add chain TABLE before_HOOK { type filter hook HOOK priority -201; }
+    add chain TABLE after_HOOK { type filter hook HOOK priority -199; }
+    add rule TABLE before_HOOK tcp flags syn SENDER @finished delete @finished { SENDER }
+    add rule TABLE before_HOOK tcp flags & (fin | urg) == fin tcp urgptr 0 SENDER @finished SWAP 0xffe0
+    add rule TABLE after_HOOK tcp flags & (fin | urg) == urg tcp urgptr 0xffe0 SENDER @finished SWAP 0
+    add rule TABLE after_HOOK tcp flags fin ct state established ct original ip saddr SANDBOXES update @finished { SENDER }
+";
+
 /// A sandbox can't choose its port, which could be one of the machine's own servers'.
 const PORTS: &str = "32768-60999 fully-random";
 
@@ -113,8 +125,20 @@ fn make_pair(first: Pid) -> io::Result<u32> {
 fn forward_for(own_end: &str) -> io::Result<()> {
     let fixed =
         MACHINES_RULES.replace("PATIENCE", PATIENCE).replace("PORTS", PORTS).replace("HOP", "meta oif . rt ip nexthop");
-    run("nft", &["-f", "-"], &[fixed, source_rules()?, answer_rule()?.unwrap_or_default()].concat())?;
+    run(
+        "nft",
+        &["-f", "-"],
+        &[fixed, resent_fin_rules("ip", "prerouting"), source_rules()?, answer_rule()?.unwrap_or_default()].concat(),
+    )?;
     fs::write(format!("{SETTINGS}/{own_end}/forwarding"), "1")
+}
+
+fn resent_fin_rules(family: &str, hook: &str) -> String {
+    let rules = RESENT_FINS.replace("TABLE", &format!("{family} offshoot")).replace("HOOK", hook);
+    let rules = rules.replace("SENDER", "ip saddr . tcp sport . ip daddr . tcp dport");
+    // By name, nft would write the header's length too, which the kernel may refuse.
+    let rules = rules.replace("SWAP", "@th,104,8 set @th,104,8 ^ 0x21 @th,144,16 set");
+    rules.replace("SANDBOXES", &format!("{FIRST_ADDRESS}/15"))
 }
 
 /// Spares the second that learning takes. An address serves its network's next hops, or all if its interface has no network.
@@ -159,7 +183,12 @@ fn is_machines_own(interface: &str) -> bool {
 fn close_and_bring_up(address: Ipv4Addr, gateway: Ipv4Addr) -> io::Result<()> {
     let closed =
         crate::cloud::METADATA_NETWORKS.map(|(network, mask)| format!("{network}/{}", mask.to_bits().count_ones()));
-    run("nft", &["-f", "-"], &OWN_RULES.replace("PATIENCE", PATIENCE).replace("CLOSED", &closed.join(", ")))?;
+    let rules = OWN_RULES.replace("PATIENCE", PATIENCE).replace("CLOSED", &closed.join(", "));
+    run(
+        "nft",
+        &["-f", "-"],
+        &[rules, resent_fin_rules("inet", "output"), resent_fin_rules("inet", "prerouting")].concat(),
+    )?;
     fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0")?;
     let setting = format!(
         "link set lo up\nlink set eth0 addrgenmode none\naddress add {address}/31 dev eth0\nlink set eth0 up\n\

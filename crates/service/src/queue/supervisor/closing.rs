@@ -1,6 +1,10 @@
 //! [Closes](closing) a run's reports before its end is made known.
 
 use super::Supervisor;
+use crate::model::RunStatus;
+use crate::queue::Queue;
+use crate::queue::rows::Row;
+use crate::root::{Root, Traces};
 use crate::{Error, Result, blocking, reports};
 use offshoot_core::{Outcome, Status};
 use offshoot_custody::{Driver, TAKEN_OVER, Tenure};
@@ -37,20 +41,44 @@ impl Supervisor {
         if outcome.status != Status::Succeeded && self.glance(answer).await.is_none_or(|it| it.is_err()) {
             return Err(Error::Unavailable("cannot close its reports, since the store is away".into()));
         }
+        blocking(move || close_series(&term, &tenure, &outcome, exited)).await
+    }
+}
+
+impl Queue {
+    /// For a run that has ended, but whose events don't say so, since the store was away then.
+    pub(in crate::queue) async fn close_reports_late(&self, row: &Row) -> Result {
+        let (folder, tenure) = (self.folder(&row.run.id), row.tenure());
+        let term =
+            row.term_in_store().filter(|it| reports::are_in_store(&folder, &it.state) && !row.has_gone_elsewhere());
+        let (Some(term), RunStatus::Ended(status)) = (term, row.run.status) else { return Ok(()) };
+        let (outcome, traces) =
+            (Outcome::new(status, row.run.message.clone().unwrap_or_default()), Traces::read(folder.clone()).await);
+        let outcome = traces.ending.map(|it| it.outcome).filter(|it| it.status == status).unwrap_or(outcome);
         blocking(move || {
-            let last = offshoot_storage::last_root(term.state.as_ref()).map_err(Error::cannot("read its state"))?;
-            let Some((_, incarnation)) = last else { return Ok(()) };
-            // Asked second, since a root takes the run before it takes its number.
-            if has_gone_on(&term, &tenure).map_err(Error::cannot("look for the run's heir"))? {
+            if Root::find(&folder)?.is_some()
+                || has_gone_on(&term, &tenure).map_err(Error::cannot("look for the run's heir"))?
+            {
                 return Ok(());
             }
-            // A root sends all before it notes a success. A restored queue ends that run again, and must add nothing then.
-            let is_gone = exited >= incarnation || outcome.status == Status::Succeeded;
-            let root = LastRoot { incarnation, is_gone };
-            closing::close_series(&term.state, root, &outcome).map_err(Error::cannot("close its reports"))
+            reports::after_root(&folder, &term.state, false)?;
+            close_series(&term, &tenure, &outcome, traces.incarnation)
         })
         .await
     }
+}
+
+/// The root numbered `exited` is known to have. It blocks.
+fn close_series(term: &Term, tenure: &Tenure, outcome: &Outcome, exited: u32) -> Result {
+    let last = offshoot_storage::last_root(term.state.as_ref()).map_err(Error::cannot("read its state"))?;
+    let Some((_, incarnation)) = last else { return Ok(()) };
+    // Asked second, since a root takes the run before it takes its number.
+    if has_gone_on(term, tenure).map_err(Error::cannot("look for the run's heir"))? {
+        return Ok(());
+    }
+    // A root sends all before it notes a success. A restored queue ends that run again, and must add nothing then.
+    let root = LastRoot { incarnation, is_gone: exited >= incarnation || outcome.status == Status::Succeeded };
+    closing::close_series(&term.state, root, outcome).map_err(Error::cannot("close its reports"))
 }
 
 fn has_gone_on(term: &Term, tenure: &Tenure) -> offshoot_s3::Result<bool> {

@@ -95,7 +95,7 @@ fn page(db: &dyn Db, team: &str, pipeline: &str, before: i64, limit: u32) -> Res
 fn describe(found: Found) -> Result<(Vec<PastRun>, Vec<TestResults>)> {
     let (mut runs, mut results) = (Vec::new(), Vec::new());
     for (rows::Row { mut run, .. }, json) in found {
-        let Tally { meter, steps } = from_json(&json)?;
+        let Tally { meter, steps, .. } = from_json(&json)?;
         runs.push(PastRun {
             commit: run
                 .trigger

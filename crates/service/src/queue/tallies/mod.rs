@@ -51,6 +51,8 @@ pub struct Tallies {
 struct Tally {
     meter: meter::Meter,
     steps: steps::Steps,
+    /// The last event isn't an ending.
+    is_open: bool,
 }
 
 /// A run that is due, and how far its events have been read.
@@ -129,7 +131,7 @@ impl Queue {
                 && let Err(error) = reading.read(self, self.located(row)).await
             {
                 log!("run {} isn't in the history and the usage yet: {error}", reading.id);
-                reading.pause = Some(LOOK_PERIOD * 6);
+                reading.pause = Some(LOOK_PERIOD * 2);
             }
             reading
         });
@@ -167,7 +169,7 @@ impl Reading {
         // The state of a run that was taken over has endings that were another run's.
         let is_taken_over = row.term_in_store().is_some() && !row.run.state.ends_with(&row.run.id);
         let (run, mut events) = (&row.run, Events::from(self.offset));
-        let (mut is_inherited, mut added) = (false, Vec::new());
+        let (mut is_inherited, mut added, mut may_close) = (false, Vec::new(), row.terms > 0);
         let outcome = loop {
             if self.offset > self.began_at_offset + READ_BYTES_MAX && !is_inherited {
                 self.pause = Some(Duration::ZERO);
@@ -176,11 +178,19 @@ impl Reading {
             let next = if row.terms == 0 && !is_taken_over { Ok(Vec::new()) } else { events.next(queue, run).await };
             let next = match next {
                 Ok(next) if !next.is_empty() => next,
+                // A run stays due until it has been read, so this is tried until the store is back.
+                Ok(_) if (self.tally.is_open || self.offset == 0) && std::mem::take(&mut may_close) => {
+                    match queue.close_reports_late(&row).await {
+                        Ok(()) => continue,
+                        failed => break failed,
+                    }
+                }
                 other => break other.map(drop),
             };
             for (offset, event) in next {
                 let time = event["time"].as_f64().unwrap_or(run.submitted_at);
                 (self.offset, is_inherited) = (offset, is_taken_over && time < run.submitted_at);
+                self.tally.is_open = event["event"] != "run_finished";
                 self.tally.steps.note(&event);
                 added.extend(self.tally.meter.note(&event).into_iter().map(|(needs, seconds)| (time, needs, seconds)));
                 if is_inherited && event["event"] == "run_finished" {
