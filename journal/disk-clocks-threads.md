@@ -25,3 +25,24 @@ and twice the `disk` would halve every host. So a command with a `disk` has file
 
 Counting each inode once mends a moved file, but not one that is replaced by its copy, and a set of all inodes costs memory at
 each walk. So the regular walk stays rough, and an excess is confirmed by what two more walks both find.
+
+## A request that is refused whole
+
+A seccomp filter passes each `fallocate` of over 1 GiB to the engine, which compares it with the free room and lets it go on. A smaller
+one can only be refused below the reserve. The engine needn't make the call itself, as was feared. The figures are from a busy machine.
+
+| Measured | Result |
+|---|---|
+| Any other system call, best of 200 rounds, three times | 154 to 161 ns without the filter, and 176 to 191 with it |
+| A run of one command, median of 60, debug builds | 50.5 ms before, and 48.7 after |
+| 20,000 large requests under a 100 Hz signal that restarts nothing, in a prototype | 18 ended with `EINTR`, where none had |
+| A second listener in a command | `EBUSY`. A run inside a command goes without its own |
+| An ordinary user | `EACCES`, unless `no_new_privs` is set, which stops `sudo` |
+
+It is kept wherever the kernel allows it, since the wrong verdict was silent and those costs are loud. Tracing the call's result with
+`perf_event_open` wasn't tried: it needs root too, and slows every process of the machine.
+
+## Clocks
+
+A service's grace follows the rule of `timeout`, but the guard counts it. Only the guard sees the processor time of a service's
+orphans, without which one that prints for ever would never be killed.

@@ -8,10 +8,10 @@ use offshoot_graph::CommandOutcome::{
     Failed, Killed, Lost, Outage, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
 };
 use offshoot_graph::Limits;
-use offshoot_os::supervise::{is_shortage, mount_own_disk};
+use offshoot_os::supervise::{RoomRequest, is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub(super) const RESERVE_BYTES: u64 = Limits::DISK_RESERVE_BYTES;
 const RESERVE_INODES: u64 = 32 << 10;
@@ -32,6 +32,7 @@ pub fn make_own_disk(scratch: &Path, asked_bytes: u64) -> io::Result<std::path::
 impl Attempt {
     /// Looks at the disk as some work begins and during it, and stops that if it takes more than its `disk`.
     pub(super) async fn watch_disk(&self, folder: &Folder, work: impl Future<Output = Step<i64>>) -> Step<i64> {
+        _ = self.disk_watched_since.set(Instant::now());
         if self.spec.limits.disk.is_some() {
             self.look_at_disk(folder, self.spec.limits.disk).await;
         }
@@ -88,7 +89,9 @@ impl Attempt {
 
     pub(super) async fn look_at_disk(&self, folder: &Folder, asked_bytes: Option<u64>) {
         let base = folder.base().to_owned();
-        if let Some(lack) = self.resources.on_disk(move || lack_of_room(&base, asked_bytes)).await {
+        let overdrafts = self.disk_watched_since.get().map_or_else(Vec::new, |&at| self.guard.overdrafts_since(at));
+        let look = move || overdraft_of(&base, &overdrafts).or_else(|| lack_of_room(&base, asked_bytes));
+        if let Some(lack) = self.resources.on_disk(look).await {
             _ = self.disk_lack.set(lack);
         }
     }
@@ -103,6 +106,11 @@ impl Attempt {
             Some(trouble) => Err(trouble),
         }
     }
+}
+
+fn overdraft_of(base: &Path, overdrafts: &[RoomRequest]) -> Option<String> {
+    let own = overdrafts.iter().find(|it| offshoot_os::disk_bytes(base).is_ok_and(|bytes| bytes == it.disk_bytes))?;
+    Some(format!("{} MiB free as a command asked for {} MiB at once", own.free_bytes >> 20, own.bytes >> 20))
 }
 
 /// What the engine's commands have in `base` is part of the room that was asked for.

@@ -195,7 +195,7 @@ async fn try_launch(
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
-    let mut timer = Timer::new(attempt.is_sandboxed());
+    let mut timer = Timer::new(site.container.as_ref().filter(|_| attempt.is_sandboxed()).map(|it| it.keeper));
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device =
         folder.mounts.get().filter(|_| !site.is_apart).and_then(|mounts| mounts.served.duplicate_device());

@@ -162,6 +162,7 @@ pub struct Attempt {
     voided: SetOnce<CommandOutcome>,
     /// What its scratch disk had, when that was first seen to be too little.
     disk_lack: SetOnce<String>,
+    disk_watched_since: OnceLock<std::time::Instant>,
     /// A folder on that disk, from its start on.
     disk_base: OnceLock<std::path::PathBuf>,
     /// The log has said that its output waits for its status.
@@ -270,6 +271,7 @@ impl Attempt {
             has_finished_work: false.into(),
             has_cut_service,
             disk_lack: SetOnce::new(),
+            disk_watched_since: OnceLock::new(),
             disk_base: OnceLock::new(),
             has_told_of_wait: false.into(),
             meter: Default::default(),

@@ -3,6 +3,7 @@
 use super::folder::Folder;
 use super::image::Site;
 use super::launch::{Launched, launch_at};
+use super::output_pipes::OutputPipe;
 use super::rivals::Rivals;
 use super::{Attempt, KILLED, Step, trouble};
 use crate::guard::{Exit, Process, TERMINATED_STATUS};
@@ -48,14 +49,14 @@ struct Signals {
 }
 
 impl Services {
-    pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder) -> Step<()> {
+    pub async fn start(&mut self, attempt: &Arc<Attempt>, folder: &Folder, pipes: &[OutputPipe]) -> Step<()> {
         let mut started = Vec::new();
         for service in &attempt.spec.services {
             let site = attempt.site_for(service, folder).await?;
             let (own, env, siblings) = (service.clone(), attempt.spec.env.clone(), started.clone());
             let rivals = Arc::new(attempt.resources.on_disk(move || Rivals::before_start(&own, &env, siblings)).await);
             let (signals, launched) =
-                (Arc::<Signals>::default(), start(attempt, (folder, &site), service, Author::Service).await?);
+                (Arc::<Signals>::default(), start(attempt, (folder, &site), pipes, service, Author::Service).await?);
             let pid = launched.pid;
             started.push(pid);
             let watch = tokio::spawn(watch(attempt.clone(), service.name.clone(), launched, signals.clone()));
@@ -133,6 +134,7 @@ async fn check_substitutions(attempt: &Attempt, folder: &Folder) -> Step<()> {
 async fn start(
     attempt: &Attempt,
     (folder, site): (&Folder, &Site<'_>),
+    pipes: &[OutputPipe],
     service: &Service,
     author: Author,
 ) -> Step<Launched> {
@@ -147,7 +149,7 @@ async fn start(
     if argv.first().is_none_or(Bytes::is_empty) {
         return Err(failed("it names no program"));
     }
-    launch_at(attempt, folder, site, &[], step, &argv).await.map_err(|outcome| match outcome {
+    launch_at(attempt, folder, site, pipes, step, &argv).await.map_err(|outcome| match outcome {
         CommandOutcome::Failed(why) => failed(&why),
         other => other,
     })
@@ -161,7 +163,7 @@ async fn watch(attempt: Arc<Attempt>, name: String, launched: Launched, signals:
         let unwanted = async {
             tokio::select! { _ = signals.unwanted.wait() => {}, _ = attempt.abandoned.wait() => {} }
         };
-        let ended = match run_until(&process, unwanted).await {
+        let ended = match run_until(&attempt, &process, unwanted).await {
             Ok(End::Stopped(exit)) if exit.outlasted_grace && !attempt.abandoned.initialized() => {
                 killed(&attempt, &name).await.map(|()| None)
             }
@@ -215,11 +217,18 @@ enum End {
 }
 
 /// However it ends, its whole tree is gone.
-async fn run_until(process: &Process, unwanted: impl Future<Output = ()>) -> Step<End> {
+async fn run_until(attempt: &Attempt, process: &Process, unwanted: impl Future<Output = ()>) -> Step<End> {
     tokio::select! {
         biased;
         exit = process.exited() => return Ok(End::Own(exit?)),
         () = unwanted => process.stop(),
+    }
+    // What it has yet to write is then of no use.
+    tokio::select! {
+        biased;
+        exit = process.exited() => return exit.map(End::Stopped),
+        _ = attempt.abandoned.wait() => process.stop(),
+        _ = attempt.interrupted.wait() => process.stop(),
     }
     process.exited().await.map(End::Stopped)
 }
@@ -276,9 +285,9 @@ async fn await_ready(
     while let Some(left) = patience.checked_sub(began.elapsed()) {
         let round = Instant::now();
         let (Launched { process, outputs, .. }, gone) =
-            (start(attempt, (folder, site), service, Author::Probe).await?, SetOnce::new());
+            (start(attempt, (folder, site), &[], service, Author::Probe).await?, SetOnce::new());
         let probe = async {
-            let status = run_until(&process, at_most(left)).await;
+            let status = run_until(attempt, &process, at_most(left)).await;
             gone.set(()).ok();
             status
         };

@@ -73,7 +73,7 @@ impl Attempt {
                 piping.spawn(output.run(self.clone(), reads.clone()));
             }
             let ran = async {
-                services.start(self, folder).await?;
+                services.start(self, folder, &pipes).await?;
                 self.run_steps((folder, &pipes), argvs, feeds, reads, &mut tasks).await
             };
             match (ran.await, services.stop(self, folder).await) {

@@ -19,16 +19,16 @@ pub struct Timer {
     /// Each is gone once its input has ended.
     inputs: Vec<Weak<PipeWriter>>,
     input_identities: Vec<u64>,
-    /// Its orphans go to its sandbox, where they aren't looked for.
-    is_sandboxed: bool,
+    /// The first process of its sandbox, which gets its orphans.
+    adopter: Option<u32>,
     outputs: Vec<Weak<PipeReader>>,
     /// It has more than one holder while a read of a mounted file waits.
     reads: Weak<()>,
 }
 
 impl Timer {
-    pub fn new(is_sandboxed: bool) -> Self {
-        Self { is_sandboxed, ..Self::default() }
+    pub fn new(adopter: Option<u32>) -> Self {
+        Self { adopter, ..Self::default() }
     }
 
     pub fn watch_input(&mut self, pipe: &Arc<PipeWriter>, identity: u64) {
@@ -74,6 +74,6 @@ impl Timer {
     }
 
     fn rest(&self) -> Option<Rest> {
-        if self.is_sandboxed || self.is_held_up() { None } else { Rest::of(self.pid, &self.input_identities) }
+        if self.is_held_up() { None } else { Rest::of(self.pid, self.adopter, &self.input_identities) }
     }
 }

@@ -6,7 +6,9 @@ use crate::runner::lock;
 use crate::shortage::{Activity, Shortage};
 use offshoot_graph::{CommandOutcome, Limits, Usage};
 use offshoot_os::path_bytes;
-use offshoot_os::supervise::{GuardLine, PipeEnd, is_shortage, kill_tagged, shows_no_refusal};
+use offshoot_os::supervise::{
+    GuardLine, PipeEnd, RoomRequest, RoomRequests, is_shortage, kill_tagged, shows_no_refusal,
+};
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
@@ -14,7 +16,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::process::{Child, Command};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce, mpsc, watch};
@@ -48,6 +50,8 @@ pub struct Guard {
     lease: Mutex<Option<Lease>>,
     alive: AtomicBool,
     last_breach: Mutex<Option<Breach>>,
+    /// For each disk, the last request of a command that it had no room for, beside the reserve.
+    overdrafts: Mutex<HashMap<u64, (Instant, RoomRequest)>>,
     /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
     outcome: SetOnce<CommandOutcome>,
 }
@@ -178,12 +182,17 @@ impl Guard {
             lease: Mutex::default(),
             alive: AtomicBool::new(true),
             last_breach: Mutex::default(),
+            overdrafts: Mutex::default(),
             outcome: SetOnce::new(),
         });
         let (this, for_requests, command) = (guard.clone(), for_requests.clone(), command.to_vec());
         runtime.spawn(async move {
             let outcome = match start_process(&command).await {
-                Ok((line, child)) => this.run(&for_requests, line, child, outgoing).await.unwrap_or_else(guard_failure),
+                Ok(((line, child), room_requests)) => {
+                    let (own, mut watching) = (this.clone(), JoinSet::new());
+                    watching.spawn(room_requests.serve(move |request| own.note_room_request(request)));
+                    this.run(&for_requests, line, child, outgoing).await.unwrap_or_else(guard_failure)
+                }
                 Err(outcome) => outcome,
             };
             this.alive.store(false, Ordering::Relaxed);
@@ -247,6 +256,17 @@ impl Guard {
 
     pub fn last_breach(&self) -> Option<Breach> {
         *lock(&self.last_breach)
+    }
+
+    fn note_room_request(&self, request: RoomRequest) {
+        if request.free_bytes.saturating_sub(request.bytes) < Limits::DISK_RESERVE_BYTES {
+            lock(&self.overdrafts).insert(request.disk_bytes, (Instant::now(), request));
+        }
+    }
+
+    /// Those of any of its commands, as a disk that one of them fills is full for all.
+    pub fn overdrafts_since(&self, since: Instant) -> Vec<RoomRequest> {
+        lock(&self.overdrafts).values().filter(|(at, _)| *at >= since).map(|(_, request)| *request).collect()
     }
 
     /// Sends a request under a new tag, and listens for that.
@@ -344,13 +364,14 @@ impl Guard {
     }
 }
 
-async fn start_process(argv: &[OsString]) -> Result<(GuardLine, Child), CommandOutcome> {
+async fn start_process(argv: &[OsString]) -> Result<((GuardLine, Child), RoomRequests), CommandOutcome> {
     let none_running = Activity::default();
     let mut shortage = Shortage::new(&none_running);
     loop {
         let mut command = Command::new(offshoot_os::follow_program(&argv[0]));
         command.args(&argv[1..]);
-        match GuardLine::start(command) {
+        // A smaller request is refused only by a disk that is below its reserve.
+        match RoomRequests::of(Limits::DISK_RESERVE_BYTES as u32, || GuardLine::start(command)) {
             Err(error) if is_shortage(&error) => shortage.wait(&error).await?,
             started => return started.map_err(guard_failure),
         }
@@ -401,6 +422,7 @@ impl Process {
         self.guard.send(Request::EndInput { tag: self.tag, writer }, Vec::new());
     }
 
+    /// A service's grace stands still while its output is full, until this is called again.
     pub fn stop(&self) {
         self.guard.send(Request::Stop { tag: self.tag }, Vec::new());
     }

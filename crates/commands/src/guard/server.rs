@@ -4,7 +4,7 @@ use super::accounts::Accounts;
 use super::freezing::{Frost, Wards};
 use super::leftovers::{Leftovers, Verdict};
 use super::protocol::{Awaited, BRIEF_TIME_MAX, CutOff, Exit, Launch, Liveness, Report, Request, decode, encode};
-use super::stopping::LaterStages;
+use super::stopping::{GraceClock, LaterStages};
 use super::writing_jobs::WritingJobs;
 use crate::container::WORK_FOLDER;
 use offshoot_os::supervise::{CgroupError, EngineLine, Entrance, PipeEnd, ProcessTrees, StandardEnds, Starting};
@@ -123,6 +123,7 @@ struct Running {
     kill_at: Option<Duration>,
     /// The engine asked for that.
     is_stopped: bool,
+    grace_clock: Option<GraceClock>,
     outlasted_grace: bool,
     unsignalled: LaterStages,
     has_stopped_reader: bool,
@@ -318,6 +319,7 @@ impl Server {
             Request::Stop { tag } => {
                 // It may have just exited by itself.
                 self.note_exits();
+                self.commands.get_mut(&tag).and_then(|command| command.grace_clock.take());
                 if let Some(command) = self.commands.get_mut(&tag).filter(|command| command.kill_at.is_none()) {
                     command.kill_at = Some(now().saturating_add(command.grace));
                     self.trees.survey();
@@ -326,6 +328,7 @@ impl Server {
                     let all = self.trees.survivors(tag, &command.pipes).unwrap_or_default();
                     if is_service {
                         command.unsignalled = LaterStages::among(&all);
+                        command.grace_clock = Some(GraceClock::start(now(), &all));
                     }
                     match command.unsignalled.others(&all) {
                         first if first.len() == all.len() => self.trees.terminate(tag),
@@ -485,6 +488,7 @@ impl Server {
         }
         self.trees.survey();
         self.judge_leftovers(now);
+        self.extend_graces(now);
         let ending: Vec<_> = self.commands.iter().filter_map(|(&tag, command)| Some((tag, command.kill_at?))).collect();
         ending.iter().for_each(|&(tag, _)| self.heed_witness(tag));
         // A process that has shed its tag could be any command's, so it goes with the last.
@@ -513,6 +517,17 @@ impl Server {
             let is_given_up = command.survivor.is_some() || now.saturating_sub(kill_at) > KILL_PATIENCE;
             if (gone && !strays_remain && command.reported_from <= now) || is_given_up {
                 self.finish(tag);
+            }
+        }
+    }
+
+    fn extend_graces(&mut self, now: Duration) {
+        for (&tag, command) in &mut self.commands {
+            if let Some(clock) = command.grace_clock.as_mut().filter(|clock| clock.is_due(now))
+                && let Some(kill_at) = command.kill_at.as_mut().filter(|at| now < **at)
+            {
+                let all = self.trees.survivors(tag, &command.pipes).unwrap_or_default();
+                *kill_at = kill_at.saturating_add(clock.look(now, &all));
             }
         }
     }

@@ -3,6 +3,32 @@
 
 use offshoot_os::supervise::Survivor;
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+
+/// Counts a service's grace as a `timeout` is counted: while an output is full, only its processor time does.
+pub struct GraceClock {
+    looked_at: Duration,
+    cpu_time: Duration,
+}
+
+impl GraceClock {
+    pub fn start(now: Duration, all: &[Survivor]) -> Self {
+        Self { looked_at: now, cpu_time: all.iter().map(|it| it.cpu_time).sum() }
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.looked_at + LOOK_PERIOD
+    }
+
+    /// Gives the time since the last look that doesn't count.
+    pub fn look(&mut self, now: Duration, all: &[Survivor]) -> Duration {
+        let last = std::mem::replace(self, Self::start(now, all));
+        let idle = (now - last.looked_at).saturating_sub(self.cpu_time.saturating_sub(last.cpu_time));
+        if all.iter().any(|it| !it.full_outputs.is_empty()) { idle } else { Duration::ZERO }
+    }
+}
 
 #[derive(Default)]
 pub struct LaterStages(BTreeSet<u32>);

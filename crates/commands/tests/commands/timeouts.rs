@@ -71,3 +71,28 @@ fn a_command_that_is_stuck_beside_an_empty_input_times_out() {
         assert_eq!(bench.finish(1, vec![]).0, TimedOut(143));
     }
 }
+
+/// Each sleeps in one of Python's selectors, with a socket and whatever `more` names.
+fn event_loops(more: &str) -> [CommandSpec; 3] {
+    ["Select", "Poll", "Epoll"].map(|kind| {
+        let program = format!(
+            "import selectors, socket; loop = selectors.{kind}Selector(); pair = socket.socketpair()\n\
+             for it in [pair[0], {more}]: loop.register(it, selectors.EVENT_READ)\n\
+             loop.select()"
+        );
+        timed(CommandSpec { stdin: true, ..sh(&format!("python3 -c '{program}'; cat")) })
+    })
+}
+
+#[test]
+fn an_event_loop_times_out_beside_an_empty_input_unless_it_waits_for_that() {
+    let start = |spec| {
+        let bench = Bench::new();
+        bench.runner.spawn(1, spec);
+        bench
+    };
+    let waiting = event_loops("0").map(start);
+    let stuck = event_loops("").map(|spec| start(CommandSpec { timeout: Some(TIMEOUT * 2), ..spec }));
+    stuck.iter().for_each(|bench| assert_eq!(bench.finish(1, vec![]).0, TimedOut(143)));
+    waiting.iter().for_each(|bench| assert_eq!(bench.finish(1, vec![data("late")]).0, Accepted(0)));
+}

@@ -10,6 +10,8 @@ pub mod pipe;
 pub mod sandbox;
 mod spare_core;
 pub mod trees;
+#[cfg(target_os = "linux")]
+pub mod waits;
 
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(target_os = "macos", path = "macos.rs")]

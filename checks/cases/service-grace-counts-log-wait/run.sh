@@ -4,10 +4,10 @@
 cat > p.flow <<END
 treatment main() {
     let test = sh("touch kept $W/began; until [ -e $W/go ]; do sleep .1; done", keep: ["kept"], services: (db: (
-        run: '''trap 'seq 300000; exit 0' TERM; echo \$\$ > $W/pid; sleep 300 & wait''', ready: '''[ -s $W/pid ]'''))) on engine()
+        run: '''trap 'touch $W/stopping; seq 300000; exit 0' TERM; echo \$\$ > $W/pid; sleep 300 & wait''', ready: '''[ -s $W/pid ]'''))) on engine()
     test.files | write_files("out")
 }
 END
-bg "$OFFSHOOT" run -q p.flow --grace 1s --lease 2m; until_ '[ -e began ]'; kill -STOP $LAST; touch go
-for _ in $(seq 400); do kill -0 "$(cat pid)" 2> /dev/null || break; sleep .1; done
+bg "$OFFSHOOT" run -q p.flow --grace 8s --lease 2m; until_ '[ -e began ]'; kill -STOP $LAST; touch go
+until_ '[ -e stopping ]'; sleep 11
 kill -CONT $LAST; wait $LAST

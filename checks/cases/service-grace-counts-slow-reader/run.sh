@@ -9,5 +9,4 @@ treatment main(waits: Bool) {
 }
 END
 trial() { got=$("$OFFSHOOT" run -q p.flow waits=$1 --grace 10s --spool 64MiB 2>&1); echo "$got"; [ "$got" = 200000000 ]; }
-trial false || exit 99
 trial true
