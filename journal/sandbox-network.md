@@ -23,7 +23,7 @@ UDP stays with `masquerade`, since a socket that keeps sending would hold an old
 - **Only the list**, with the interface's first address for an unknown next hop, and `masquerade` for an unknown interface. A restart still cut connections through an interface that was made later,
   and after a second network's address had changed, its peers saw the first network's.
 - **Only learning.** The first connection to each next hop took 1.03 s, and later ones 2 to 5 ms.
-- **A long `time_wait`**, for [resent-fin-shortens-sandbox-wait](bugs/resent-fin-shortens-sandbox-wait.md). Every ended connection would hold one of 28,232 ports for days.
+- **A long `time_wait`**, in place of the fix of [resent-fin-shortens-sandbox-wait](bugs/resent-fin-shortens-sandbox-wait.md). Every ended connection would hold one of 28,232 ports for days.
 - **`pasta`**, which had failed 134 of 936 uploads.
 
 ## The cost

@@ -50,12 +50,12 @@ impl CancelNote {
 
     /// `None` if there is none, or the store doesn't say in time.
     pub fn read(&self, patience: Duration) -> Option<Cancel> {
-        serde_json::from_slice(&notes::read_within(&self.0, patience).ok()??).ok()
+        serde_json::from_slice(&notes::read_within(&self.0, patience).ok()???).ok()
     }
 
     /// `None` if the store doesn't say in time.
     pub fn is_asked_within(&self, patience: Duration) -> Option<bool> {
-        notes::read_within(&self.0, patience).ok().map(|note| note == Some(encode(Cancel::Asked)))
+        Some(notes::read_within(&self.0, patience).ok()?? == Some(encode(Cancel::Asked)))
     }
 
     /// If that fails, whoever has asked says that the root gave no answer.

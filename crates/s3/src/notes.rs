@@ -43,10 +43,10 @@ pub fn list_within(prefix: &str, patience: Duration) -> Result<Option<Vec<String
     wait(async { briefly(patience, names(prefix)).await.transpose() })
 }
 
-/// `None` also if it takes longer.
-pub fn read_within(url: &str, patience: Duration) -> Result<Option<Vec<u8>>> {
+/// As [`read`], or `None` if it takes longer.
+pub fn read_within(url: &str, patience: Duration) -> Result<Option<Option<Vec<u8>>>> {
     let object = Object::parse(url)?;
-    Ok(wait(async { briefly(patience, object.read()).await.transpose() })?.flatten().map(Vec::from))
+    Ok(wait(async { briefly(patience, object.read()).await.transpose() })?.map(|note| note.map(Vec::from)))
 }
 
 async fn names(prefix: &str) -> Result<Vec<String>> {

@@ -277,6 +277,25 @@ mod tests {
     }
 
     #[test]
+    fn a_flush_waits_for_the_states_file_and_not_for_the_copy() {
+        let (folder, events) = (tempfile::tempdir().unwrap(), Events::default());
+        let [own, copy] = ["own", "copy"].map(|name| folder.path().join(name));
+        let unwritten = events.add_copy(EventFile::open_copy(&copy, false).unwrap(), folder.path()).unwrap();
+        let (file, failed) = (EventFile::open(&own, false).unwrap(), |error| panic!("{error}"));
+        let flushed = std::thread::scope(|scope| {
+            scope.spawn(|| futures::executor::block_on(events.write_to(file, failed)));
+            events.add(Event::EngineFinished { engine: 1 }.into());
+            events.flush();
+            let flushed = std::fs::read_to_string(&own);
+            events.close(Some(Outcome::new(Status::NoEngine, "none")), 0.0, Vec::new());
+            flushed
+        });
+        assert!(flushed.unwrap().contains("engine_finished"));
+        events.write_copy(unwritten, failed);
+        assert_eq!(std::fs::read_to_string(copy).unwrap(), std::fs::read_to_string(own).unwrap());
+    }
+
+    #[test]
     fn a_resumed_run_appends_whole_lines_and_a_second_writer_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "{\"event\":\"earlier\",\"time\":1.5}\n{\"to\0\0\0rn\":1}\n{\"to").unwrap();

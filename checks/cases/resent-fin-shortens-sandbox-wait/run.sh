@@ -1,6 +1,6 @@
 #!/bin/bash
 # A sandbox shuts its writing and waits for an answer. If its FIN is sent twice, the machine takes the connection for ended, and forgets
-# it after 120 s of quiet. It takes 150 s.
+# it after 120 s of quiet. It takes 140 s.
 . "$(dirname "$0")/../lib.sh"
 bg unshare --net sleep 300; other=$LAST; until_ "[ \"\$(readlink /proc/$other/ns/net)\" != \"\$(readlink /proc/$$/ns/net)\" ]"
 connect() {  # NUMBER MTU
