@@ -138,6 +138,9 @@ class Injector:
         for victim in self._victims(1):
             if self._client("drain", self._state, str(victim["engine"]))[0] == 0:
                 self._record("drain", [victim])
+            else:
+                # It fails if a `live` command stays, though the rest moves. The signal does just that, and is recorded.
+                self._signal("sigterm", [victim], signal.SIGTERM)
 
     def second_root(self) -> None:
         exit_code = self._client("resume", self._state)[0]

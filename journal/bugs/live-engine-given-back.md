@@ -1,9 +1,8 @@
 # live-engine-given-back
 
-Status: open
+Status: fixed
 Class: C
 Group: 18
-Summary: A finished `live` command keeps its engine until its output is read.
 
 Found by a model, with the simulator, before `7c2986b`.
 
@@ -21,5 +20,6 @@ so it did with `7c2986b`, so this doesn't show that the pin mends it, or could g
 The pin has a cost of the same kind. A finished command's engine stays until its output has been read. If an earlier step needs
 that place, and the spool can't take the output, the run ends as `over_limit`.
 
-**Test.** For that, `open_bug_a_finished_live_command_keeps_its_place_from_an_earlier_step`, in
-`crates/sim/tests/stories/waste.rs`, is expected to panic.
+**Fix.** The pin goes once all of the command's output is stored, as that of a `once` command does. Its readers then have it from the store.
+
+**Test.** `a_finished_live_command_leaves_its_place_to_an_earlier_step`, in `crates/sim/tests/stories/waste.rs`.

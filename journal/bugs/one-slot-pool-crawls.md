@@ -1,11 +1,11 @@
 # one-slot-pool-crawls
 
-Status: open
+Status: fixed
 Class: B
 Group: 18
-Summary: Many streaming steps of a recursion that share a named pool of one slot, and wait for one another, can run for days. Give the pool more slots.
 
 - **Found by** the simulator: `offshoot-sim --seed 880259`, in its calm run. It stops after 449,817 simulated seconds as "the run goes round in circles".
-- **Likely cause.** By reading: such steps share the slot only after the pool has stood still for a lease, and this program needs that again and again. It has no
-  command and its pool has one engine, so neither the order of starts nor `memory` should matter. It wasn't run on an earlier build.
-- **Test.** None.
+- **Cause.** It went round in a circle. The earliest waiting step was taken for a later item of a step that had the slot, since two levels of the recursion have
+  one plan and depth. So a later step shared the slot, gave way to the earlier one, and shared it again.
+- **Fix.** A holder counts as an earlier item only if it is also earlier in the program.
+- **Test.** `an_earlier_step_of_a_recursion_is_not_taken_for_a_later_item`, in `crates/sim/tests/stories/named_pools/slots.rs`.

@@ -16,3 +16,4 @@ Status: fixed
   in `crates/cli/tests/runs/contract/named_pools.rs`.
 - **Cost.** Behind a long `live` or unchecked command that would have ended by itself, one command more than `slots` may run,
   and one more for each further such command in a chain.
+- **Since.** Behind an unchecked command nothing shares a slot any more: see [pool-passes-slots](pool-passes-slots.md).

@@ -1,18 +1,15 @@
 # pool-passes-slots
 
-Status: open
+Status: fixed
 Class: A
 Group: 18
-Summary: A pool has one slot. An unchecked command there is merely slow, and after a lease the next command starts beside it.
 
 - **Found by** a model.
 - **How it showed.** A pool has one slot. An unchecked command there is merely slow, and after a lease the next command
   starts beside it.
 - **Likely cause.** crates/core/src/placement/admission.rs:104 takes every unchecked command for one that may never end.
 - **Elsewhere.** (from the journal) a `once` or `live` holder that is merely slow.
-- **Tried.** Nothing yet.
-- **A fix to try.** a slow command can't be told from a server, so no fix is possible at run time. Share only behind `live`,
-  or where the pool asks for it, and refuse or report the other shape.
-- **Mind.** sharing only behind `live` brings back the hang of journal/bugs/pool-live-starves-items.md for an unchecked
-  server, and a refusal gives this case no verdict.
-- **Test.** `checks/open-bugs/tests/pool-passes-slots`, which is expected to fail.
+- **Fix.** A holder is taken for endless only if the program says so: it is `live`, or reads an endless stream. Behind an unchecked command a step waits, and after a lease the run names both.
+- **Test.** `nothing_starts_beside_an_unchecked_command_that_is_merely_slow` and the one after it, in `crates/sim/tests/stories/named_pools/slots.rs`.
+- **Cost.** An unchecked server, or a slow endless printer, that shares a full pool with the step that would end it now waits for good, with that
+  warning. [The design](../slots-and-drains.md) says why, and [jammed-pool-shares-a-slot](jammed-pool-shares-a-slot.md) what is left.

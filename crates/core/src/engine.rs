@@ -370,6 +370,7 @@ impl Engine {
             }
         }
         self.execution.placement_mut().ask_between_beats();
+        self.execution.review_notice();
         self.execution.placement_mut().expire_leases();
         self.execution.placement_mut().doubt_silent_children();
         if let Some(coordinator) = &mut self.coordinator {

@@ -6,7 +6,9 @@ use offshoot_core::{EngineId, Request};
 
 /// Move everything off an engine. SIGTERM to the engine does the same
 #[derive(clap::Args)]
-#[command(after_help = "It returns once the move is under way.\n\nExample:\n  offshoot drain state 7")]
+#[command(
+    after_help = "It returns once the move is under way, and fails if a `live` command stays.\n\nExample:\n  offshoot drain state 7"
+)]
 pub struct Args {
     #[command(flatten)]
     state: StateArg,

@@ -352,6 +352,14 @@ impl Coordinator {
             ToRoot::Reached { name, milestone } => self.broker.command(self.now, from.id, &name, milestone),
             ToRoot::Working(engines) => engines.into_iter().for_each(|id| self.broker.progress(self.now, id)),
             ToRoot::Claim { .. } if self.is_winding_up() || self.is_being_parked() || self.is_given_back(from.id) => {}
+            ToRoot::Claim { path, .. } if self.has_deserted(from.id, &path) => {}
+            ToRoot::Deserted { engine, path } => {
+                _ = self.members.entry(engine).and_modify(|it| it.deserters.push(path))
+            }
+            ToRoot::AwaitsUnchecked { follower, holder } => self.outbox.act(Action::Advise(format!(
+                "`{follower}` waits for the slot of `{holder}`, whose output it follows. If that can't end before it \
+                 has run, give their pool more slots"
+            ))),
             ToRoot::Claim { id, path, name, may_wait: true, .. }
                 if self.must_wait_for_room(from.id, &path, &name, store) =>
             {

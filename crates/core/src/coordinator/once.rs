@@ -220,6 +220,14 @@ impl Coordinator {
         self.territory_of(path).step(path).is_ok_and(|(_, step)| step.contents.has(Contents::LIVE))
     }
 
+    /// The name of a `live` command that no move will ever take off this engine, or off one below it.
+    pub(super) fn immovable_command(&self, engine: EngineId) -> Option<&String> {
+        let engines = self.subtree(engine);
+        let stays = |path: &Path| self.is_live(path) && !self.restarts(path);
+        let (path, _) = self.once.running.iter().find(|(path, on)| engines.contains(on) && stays(path))?;
+        self.once.unfinished.get(path)
+    }
+
     pub(super) fn recall_claims(&mut self) {
         for (from, id) in std::mem::take(&mut self.once.put_off) {
             if self.members.contains_key(&from.id) {
@@ -241,10 +249,7 @@ impl Coordinator {
     /// The step at this path is part of an acknowledged cut.
     pub(super) fn on_stored(&mut self, path: &Path) {
         if let Some(engine) = self.once.running.remove(path) {
-            // What a live command has printed can't be replayed.
-            if self.territory_of(path).step(path).is_ok_and(|(_, step)| !step.contents.has(Contents::LIVE)) {
-                self.broker.unpin(engine);
-            }
+            self.broker.unpin(engine);
             self.once.unfinished.remove(path);
             self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
             self.end_stopping(path);

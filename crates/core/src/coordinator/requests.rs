@@ -57,7 +57,12 @@ impl Coordinator {
                 };
                 let parent = member.parent.map_or(me, |parent| members[&parent].peer);
                 self.tell(parent, FromRoot::Vacate { engine });
-                self.reply(id, Reply::Done);
+                let refusal = self.immovable_command(engine).map(|name| {
+                    format!(
+                        "engine {engine} takes no more work, but stays for `{name}`, which is `live` without `restart`"
+                    )
+                });
+                self.reply(id, refusal.map_or(Reply::Done, Reply::Refused));
             }
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Member {
     has_had_others: bool,
     /// Whether its parent has been told to take its work back.
     is_given_back: bool,
+    /// The subgraphs with `once` commands that have left it for good.
+    pub deserters: Vec<Path>,
     /// Whether its work has been moved elsewhere on purpose.
     pub is_vacated: bool,
     /// As in [`crate::wire::ToRoot::Release`].
@@ -58,6 +60,7 @@ impl Member {
             subgraph: None,
             has_had_others: false,
             is_given_back: false,
+            deserters: Vec::new(),
             is_vacated: false,
             is_cut_short: false,
             has_had_room_beside: false,
@@ -367,6 +370,11 @@ impl Coordinator {
     /// Whether all work on the engine is about to be stopped.
     pub(super) fn is_given_back(&self, engine: EngineId) -> bool {
         self.lineage(engine).any(|member| member.is_given_back)
+    }
+
+    /// Whether the step has moved off the engine, which may not have heard yet.
+    pub(super) fn has_deserted(&self, engine: EngineId, step: &Path) -> bool {
+        self.lineage(engine).flat_map(|member| &member.deserters).any(|subgraph| step.starts_with(subgraph))
     }
 
     /// The engine ends as if it had finished, and its parent asks for another.

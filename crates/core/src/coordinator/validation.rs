@@ -22,6 +22,7 @@ impl Coordinator {
             }
             ToRoot::Started { engine, .. }
             | ToRoot::Advanced { engine, .. }
+            | ToRoot::Deserted { engine, .. }
             | ToRoot::Silence { engine, .. }
             | ToRoot::Release { engine, .. }
             | ToRoot::Lost { engine, .. } => require(is_own_or_gone(engine), "word of another engine's child"),
@@ -58,6 +59,7 @@ impl Coordinator {
             | ToRoot::MendLog { .. }
             | ToRoot::Saved { .. }
             | ToRoot::LiveStopped { .. }
+            | ToRoot::AwaitsUnchecked { .. }
             | ToRoot::Leaving
             | ToRoot::Lapsed
             | ToRoot::Stopping { .. }

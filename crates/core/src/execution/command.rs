@@ -316,14 +316,16 @@ impl Execution {
         let State::Command(run) = &self.nodes[id].state else { return };
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
+        let is_once = self.nodes[id].step().contents.has(Contents::ONCE);
         if is_ready
+            && !(is_once && self.placement.is_out_of_time())
             && !self.is_held(id)
             && !self.follows_unsaved_output(id)
             && (has_input || run.piped.is_empty() || self.is_live(id) || run.thawing.matched().is_some())
             && self.await_turn(id)
             && !self.spend_token(id)
         {
-            if self.nodes[id].step().contents.has(Contents::ONCE) { self.claim(id) } else { self.let_start(id) }
+            if is_once { self.claim(id) } else { self.let_start(id) }
         }
     }
 

@@ -78,7 +78,7 @@ impl Execution {
     }
 
     /// The inputs of such a hand-off whose producers may have to wait for a slot.
-    fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
+    pub(super) fn pooled_inputs(&self, id: NodeId) -> Vec<StreamId> {
         self.pooled_inputs_with_risks(id).map(|(stream, _)| stream).collect()
     }
 
@@ -96,8 +96,16 @@ impl Execution {
 
     /// Whether the step may keep a slot of a named pool until another step does something about it.
     pub(super) fn is_unending_user(&self, id: NodeId) -> bool {
+        self.is_user_with(id, Contents::UNCHECKED.with(Contents::ENDLESS, true))
+    }
+
+    /// Whether the program says so.
+    pub(super) fn is_endless_user(&self, id: NodeId) -> bool {
+        self.is_user_with(id, Contents::ENDLESS)
+    }
+
+    fn is_user_with(&self, id: NodeId, may_not_end: Contents) -> bool {
         let (node, step) = (&self.nodes[id], self.nodes[id].step());
-        let may_not_end = Contents::UNCHECKED.with(Contents::ENDLESS, true);
         let reads_unending = step.node.inputs.iter().any(|&wire| node.plan.wires[wire as usize].risks.has(may_not_end));
         let is_unending = reads_unending || step.contents.has(may_not_end.with(Contents::LIVE, true));
         !node.done && step.contents.has(Contents::POOLED) && is_unending

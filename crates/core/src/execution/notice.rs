@@ -2,6 +2,7 @@
 
 use super::{Execution, NodeId, State};
 use crate::Time;
+use crate::plan::Contents;
 use offshoot_graph::{CommandOption, Op, eval};
 
 impl Execution {
@@ -11,6 +12,15 @@ impl Execution {
         let may_finish = |id: NodeId| self.has_process(id) && self.work_left(id).is_none_or(|left| left <= length);
         if !self.commands.nodes().any(may_finish) && !self.placement.has_children() {
             self.placement.leave();
+        }
+    }
+
+    /// Once its time is out, it goes for the sake of a command that runs, or of a `once` command that may not start here.
+    pub fn review_notice(&mut self) {
+        if self.placement.is_notice_due() {
+            let is_once = |id: NodeId| self.nodes[id].step().contents.has(Contents::ONCE);
+            let has_commands = self.commands.nodes().any(|id| self.has_process(id) || is_once(id));
+            self.placement.end_notice(has_commands);
         }
     }
 

@@ -5,9 +5,11 @@
 //! also between two items. If inputs have to be made again, their readers give way to those that wait to make them.
 
 use super::hand_offs::{HandOff, Site};
+use super::members::Member;
 use super::pools::{Pool, PoolLifetime};
 use super::{HandOffId, Home, Placement, PoolId, Subgraph};
 use crate::MoveReason;
+use crate::wire::ToRoot;
 
 /// How far a hand-off's inputs from named pools have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +89,28 @@ impl Placement {
         }
     }
 
+    /// A retry waits for another engine only while a slot there will fall free without it.
+    pub(super) fn return_retries(&mut self, id: PoolId) {
+        loop {
+            let pool = &self.pools[id];
+            let may_stay = |it: HandOffId| self.is_early(it) || self.hand_offs[it].subgraph.is_endless;
+            let is_awaited = pool.has_free_slot() && !pool.waiting.is_empty() && pool.lanes_in_use() > 0;
+            if !is_awaited || !pool.turn_holders().all(may_stay) {
+                return;
+            }
+            let mut waiting = pool.waiting.iter().map(|&(_, it)| it).filter(|_| pool.spare_width() > 0);
+            let found = waiting.find_map(|it| {
+                let user = Some(&self.hand_offs[it]).filter(|user| !pool.avoided_by(user).is_empty())?;
+                let will_do = |member: &Member| pool.fits(member, &user.pool_needs) && member.suits(user);
+                let is_due = pool.free_member(user).is_none() && !self.awaits_held_item(pool, it);
+                Some((it, pool.members.free().find(|(_, member)| is_due && will_do(member))?.0))
+            });
+            let Some((retry, engine)) = found else { return };
+            let lane = self.outbox.new_id();
+            self.enter_lane(id, retry, engine, lane);
+        }
+    }
+
     pub(super) fn serve_early_users(&mut self, id: PoolId) {
         let pool = &self.pools[id];
         if !pool.usage.is_unordered {
@@ -110,19 +134,21 @@ impl Placement {
         };
         let is_due = |it: HandOffId| !self.is_early(it) && (are_all_early || path_of(it) < path_of(last));
         if pool.waiting.iter().map(|(_, it)| *it).chain(pool.queued()).any(is_due) {
-            (self.hand_offs[last].move_reason, self.hand_offs[last].has_given_way) = (MoveReason::GaveWay, true);
+            self.hand_offs[last].move_reason = MoveReason::GaveWay;
+            self.hand_offs[last].ways_given += 1;
             self.requeue(last);
         }
     }
 
-    /// If it lacks its input a second time, the spool may be unable to keep that, and it must run beside its producer.
+    /// If it lacks an input again with no loss between, the spool can't keep that, and it must run beside its producer.
     fn may_give_way(&self, id: HandOffId) -> bool {
-        self.hand_offs[id].has_lost_input && !self.hand_offs[id].has_given_way && self.may_restart(id)
+        let user = &self.hand_offs[id];
+        user.has_lost_input && user.ways_given < user.subgraph.pooled_inputs && self.may_restart(id)
     }
 
     /// Some steps can't end by themselves, as a search can't until it hears what its reader needs. So when no such pool
     /// does anything, the steps in them are taken to wait for others, and to have freed their slots for one of those.
-    /// A command that prints until it is stopped never stands still, so its reader waits only while no slot changes hands.
+    /// An endless step never stands still, so its reader waits only while no slot changes hands.
     pub(super) fn relieve_still_pools(&mut self) {
         let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.usage.is_unordered).map(|(id, _)| id));
         let are_still = pools.iter().all(|&id| self.stands_still(&self.pools[id]));
@@ -132,22 +158,50 @@ impl Placement {
                 continue;
             } else if are_still {
                 self.relieve(id, |_| true);
-            } else if self.is_long_ago(self.pools[id].placed_at) {
+            } else if self.is_long_ago(self.pools[id].placed_at) && self.is_held_for_good(&self.pools[id]) {
                 self.relieve(id, |user| user.has_unending_supply && user.supply == Supply::Flowing);
             }
             self.serve_followers(id);
+            self.advise_on_followers(id);
         }
     }
 
-    /// What an unending user's output has set off, such as an item, may be what ends it. While only such users and their
+    /// Whether only endless users and early readers have had the slots for a while. Any other holder is waited for.
+    fn is_held_for_good(&self, pool: &Pool) -> bool {
+        self.is_held_by(pool, |holder| holder.is_endless)
+    }
+
+    fn is_held_by(&self, pool: &Pool, is_one: impl Fn(&Subgraph) -> bool) -> bool {
+        let stays = |it: HandOffId| {
+            let holder = &self.hand_offs[it];
+            (is_one(&holder.subgraph) || self.is_early(it)) && self.is_long_ago(holder.turn_at)
+        };
+        pool.turn_holders().all(stays) && pool.turn_holders().any(|it| is_one(&self.hand_offs[it].subgraph))
+    }
+
+    /// An unchecked command may be slow, or may be waiting for its follower. Only its author knows.
+    fn advise_on_followers(&mut self, id: PoolId) {
+        let pool = &self.pools[id];
+        if pool.has_advised || pool.has_free_slot() || !self.is_held_by(pool, |holder| holder.is_unending) {
+            return;
+        }
+        let holders = || pool.turn_holders().map(|it| &self.hand_offs[it].subgraph).filter(|it| !it.is_endless);
+        let waiting = pool.waiting.iter().chain(&pool.early).map(|&(_, it)| &self.hand_offs[it].subgraph);
+        let pair = waiting.filter(|user| user.supply != Supply::Dry).find_map(|user| {
+            let leader = holders().find(|it| user.leaders.iter().any(|leader| it.path.starts_with(leader)))?;
+            Some(ToRoot::AwaitsUnchecked { follower: user.name.clone(), holder: leader.name.clone() })
+        });
+        if let Some(news) = pair {
+            self.pools[id].has_advised = true;
+            self.outbox.tell_root(news);
+        }
+    }
+
+    /// What an endless user's output has set off, such as an item, may be what ends it. While only such users and their
     /// readers have the slots, those steps share one, one after another.
     pub(super) fn serve_followers(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        let stays = |it: HandOffId| {
-            let holder = &self.hand_offs[it];
-            (holder.subgraph.is_unending || self.is_early(it)) && self.is_long_ago(holder.turn_at)
-        };
-        if !pool.usage.is_unordered || pool.turn_holders().next().is_none() || !pool.turn_holders().all(stays) {
+        if !pool.usage.is_unordered || !self.is_held_for_good(pool) {
             return;
         }
         // A follower that shares a slot already is joined only by its own.
@@ -180,7 +234,7 @@ impl Placement {
         let own = &self.hand_offs[id].subgraph;
         let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
         let lacks_runner = self.hand_offs[id].awaited.is_some_and(|runner| !pool.has(runner));
-        !lacks_runner && !present.any(|holder| holder.step == own.step && holder.items < own.items)
+        !lacks_runner && !present.any(|it| it.step == own.step && it.items < own.items && it.path < own.path)
     }
 
     fn share_slot(&mut self, id: PoolId, hand_off: HandOffId) {

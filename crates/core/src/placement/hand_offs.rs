@@ -42,10 +42,14 @@ pub(crate) struct Subgraph {
     /// If it is in a linked item: how many more such items are expected to be running soon.
     pub followers: Option<u32>,
     pub supply: super::Supply,
+    /// How many inputs that is of.
+    pub pooled_inputs: usize,
     /// Whether one of those inputs may go on until its reader stops it, or for ever.
     pub has_unending_supply: bool,
     /// In a named pool: whether it may never end by itself.
     pub is_unending: bool,
+    /// Whether the program says so: it is `live`, or reads what is endless. An unchecked command may merely be slow.
+    pub is_endless: bool,
     /// The steps that are so, and on whose output it was begun. It is their *follower*.
     pub leaders: Vec<Path>,
     /// Whether its inputs can be sent to one engine and then to another, with nothing run again.
@@ -124,7 +128,8 @@ pub(super) struct HandOff {
     pub turn_at: Time,
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
-    pub has_given_way: bool,
+    /// How often it has left its slot for that, since an engine was last lost.
+    pub ways_given: usize,
     /// How much there was of its inputs from such pools, when they last changed.
     pub supplied_bytes: u64,
     /// It was moved off this engine by hand, and asks for engines itself. The run may have no room for that extra level.
@@ -176,7 +181,7 @@ impl Placement {
             goes_alone: false,
             turn_at: self.now,
             has_lost_input: false,
-            has_given_way: false,
+            ways_given: 0,
             supplied_bytes: 0,
             may_return: false,
             pace: Pace::default(),
@@ -193,9 +198,12 @@ impl Placement {
         self.end_attempt(id);
         self.events.push_back(Event::Unplaced(id));
         self.find_delegate(id);
+        if self.hand_offs[id].moving.is_some_and(|it| it.engine.is_none()) {
+            self.cancel_move(id);
+        }
     }
 
-    fn find_delegate(&mut self, id: HandOffId) {
+    pub(super) fn find_delegate(&mut self, id: HandOffId) {
         match self.hand_offs[id].home.clone() {
             Home::Root => self.start_attempt(id, self.outbox.root),
             Home::Pool(pool) => self.wait_in_pool(pool, id),
@@ -287,7 +295,7 @@ impl Placement {
                 self.hand_offs[id].want = None;
                 match self.hand_offs[id].site {
                     Site::Nowhere => self.start_attempt(id, engine),
-                    Site::Here | Site::On { .. } => self.begin_move(id, engine),
+                    Site::Here | Site::On { .. } => self.begin_move(id, Some(engine)),
                 }
             }
             Purpose::Idle | Purpose::Holder => unreachable!("nobody asks for an engine that does nothing"),
@@ -418,6 +426,7 @@ impl Placement {
     /// Gives a child up, and finds another for whatever it ran.
     pub fn lose_child(&mut self, engine: EngineId, reason: String, charged: bool) {
         let Some(child) = self.take_child(engine) else { return };
+        self.hand_offs.values_mut().for_each(|hand_off| hand_off.ways_given = 0);
         let lost = match child.purpose {
             Purpose::Idle | Purpose::Holder => Vec::new(),
             Purpose::Pool(pool) => self.leave_pool(pool, engine),

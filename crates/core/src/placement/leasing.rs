@@ -19,7 +19,6 @@ impl Placement {
     }
 
     pub fn expire_leases(&mut self) {
-        self.end_notice_if_due();
         let (now, lease) = (self.now, self.lease_length);
         if now >= self.next_expiry {
             while let Some(engine) = self.leases.take_expired(now) {
@@ -98,7 +97,7 @@ impl Placement {
             // The guard stops the root's own commands if it freezes, or may have been replaced.
             return self.outbox.act(Action::LeaseUntil(self.leases.beat(self.now)));
         }
-        if self.leaving && !self.wants.is_empty() {
+        if self.leaving {
             self.outbox.tell_root(ToRoot::Leaving);
         }
         self.tell_guard();

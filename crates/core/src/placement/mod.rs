@@ -171,8 +171,7 @@ pub(crate) struct Placement {
     /// Those of the pools' engines that it has lost.
     lost_runners: BTreeSet<offshoot_fleet::RunnerId>,
     leaving: bool,
-    /// When its notice ends.
-    stop_at: Time,
+    notice: notice::Notice,
     service: holders::Service,
     giving_way: giving_way::GivingWay,
     choking: choking::Choking,
@@ -214,7 +213,7 @@ impl Placement {
             peers: BTreeSet::new(),
             remains: remains::Remains::default(),
             leaving: false,
-            stop_at: Time::MAX,
+            notice: Default::default(),
             service: holders::Service::Working,
             giving_way: Default::default(),
             choking: Default::default(),
@@ -244,7 +243,7 @@ impl Placement {
             .min(self.next_expiry)
             .min(self.next_watch)
             .min(self.vigil.due)
-            .min(self.stop_at)
+            .min(self.notice.due.unwrap_or(Time::MAX))
             .min(self.outlook_due.unwrap_or(Time::MAX))
             .min(self.choking.relief_at.unwrap_or(Time::MAX))
     }

@@ -2,15 +2,16 @@
 //! move is a restart from the latest checkpoints like any other.
 
 use super::hand_offs::{HandOff, Site};
-use super::{Event, HandOffId, Home, Placement, Purpose, Subgraph};
+use super::{Event, HandOffId, Home, Placement, PoolId, Purpose, Subgraph};
 use crate::wire::{Body, Lease, ToRoot};
 use crate::{EngineId, MoveReason, Peer};
 use offshoot_graph::Needs;
 
-/// A move whose engine has arrived.
+/// A move that waits for no engine.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Move {
-    engine: Peer,
+    /// Without one, the subgraph goes on to wait for an engine, or for a slot of its pool.
+    pub engine: Option<Peer>,
     /// The request that the root answers once no `once` command in the subgraph is running.
     freeze: Option<u64>,
     /// Whether the subgraph has been told to leave its old place.
@@ -61,7 +62,9 @@ impl Placement {
     pub fn vacate(&mut self, engine: EngineId) {
         match self.children.get(&engine).map(|child| child.purpose) {
             Some(Purpose::HandOff(id)) if self.first_of(id) != id => self.drop_understudy(self.first_of(id)),
-            Some(Purpose::HandOff(id)) if self.hand_offs[id].moving.is_none_or(|it| it.engine.id != engine) => {
+            Some(Purpose::HandOff(id))
+                if self.hand_offs[id].moving.and_then(|it| it.engine).is_none_or(|it| it.id != engine) =>
+            {
                 self.ask_to_move(id);
             }
             Some(Purpose::Pool(pool)) => self.vacate_member(pool, engine),
@@ -84,7 +87,18 @@ impl Placement {
         }
     }
 
-    pub(super) fn begin_move(&mut self, id: HandOffId, engine: Peer) {
+    /// Begins to move as many of a pool's stranded items with `once` commands as it has free slots for.
+    pub(super) fn freeze_stranded(&mut self, id: PoolId) {
+        let stranded = self.stranded(id).into_iter().filter(|&it| !self.may_restart(it) && self.first_of(it) == it);
+        let (moving, others): (Vec<_>, Vec<_>) = stranded.partition(|&it| self.hand_offs[it].moving.is_some());
+        let count = self.pools[id].free_slots().saturating_sub(moving.len());
+        others.into_iter().take(count).for_each(|it| self.begin_move(it, None));
+    }
+
+    pub(super) fn begin_move(&mut self, id: HandOffId, engine: Option<Peer>) {
+        if let Some(moving) = &mut self.hand_offs[id].moving {
+            return moving.engine = moving.engine.or(engine);
+        }
         let freeze = self.hand_offs[id].subgraph.runs_once.then(|| self.outbox.new_id());
         self.hand_offs[id].moving = Some(Move { engine, freeze, has_left: false });
         match freeze {
@@ -107,10 +121,22 @@ impl Placement {
         let moving = self.hand_offs[id].moving.take().expect("it is moving");
         if moving.has_left {
             self.thaw(moving);
-            return self.start_attempt(id, moving.engine);
+            // The new request comes first, so that it gets whichever engine the move had on its way.
+            let want = self.hand_offs[id].want.take();
+            match moving.engine {
+                Some(engine) => self.start_attempt(id, engine),
+                None => self.find_delegate(id),
+            }
+            return want.into_iter().for_each(|want| self.unwant(want));
         }
-        self.report_move(id);
+        let left = self.delegate_of(id);
+        if !self.hand_offs[id].is_queued {
+            self.report_move(id);
+        }
         self.end_attempt(id);
+        if let Some(engine) = left.filter(|&it| moving.freeze.is_some() && self.is_child(it)) {
+            self.outbox.tell_root(ToRoot::Deserted { engine, path: self.hand_offs[id].subgraph.path.clone() });
+        }
         self.hand_offs[id].moving = Some(Move { has_left: true, ..moving });
         self.events.extend([Event::Unplaced(id), Event::MayMove(id)]);
     }
@@ -118,7 +144,7 @@ impl Placement {
     pub fn cancel_move(&mut self, id: HandOffId) {
         if let Some(moving) = self.hand_offs[id].moving.take() {
             self.thaw(moving);
-            self.release_child(moving.engine.id);
+            moving.engine.into_iter().for_each(|engine| self.release_child(engine.id));
         }
     }
 

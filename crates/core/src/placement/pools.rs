@@ -92,6 +92,8 @@ pub(super) struct Pool {
     pub awaiting: super::waking::Awaiting,
     /// Whether it is worth looking for a reader whose input is being made again.
     pub may_have_lost_inputs: bool,
+    /// Whether it has said that a step waits behind an unchecked command.
+    pub has_advised: bool,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -237,6 +239,7 @@ impl Placement {
             early: BTreeSet::new(),
             awaiting: Default::default(),
             may_have_lost_inputs: false,
+            has_advised: false,
             wants,
             has_varied_needs,
             enlarged: BTreeSet::new(),
@@ -446,9 +449,11 @@ impl Placement {
         // An engine takes long to come, so one is asked for with each new item, even if that finds a free slot.
         self.grow_pool(id);
         self.place_understudies(id);
+        self.freeze_stranded(id);
         while self.pools[id].has_free_slot() {
             // One that only returns its results would run its command again beside those that still have their turns.
-            let (stranded, has_room) = (self.stranded(id), self.pools[id].has_room_for_lane());
+            let (mut stranded, has_room) = (self.stranded(id), self.pools[id].has_room_for_lane());
+            stranded.retain(|&it| self.may_restart(it));
             let in_lane = stranded.iter().find(|&&it| self.hand_offs[it].lane.is_some());
             if let Some(&hand_off) = in_lane.or(stranded.first().filter(|_| has_room)) {
                 self.requeue(hand_off);
@@ -460,6 +465,7 @@ impl Placement {
         self.clear_slots_for_frozen(id);
         self.watch_outlook(id);
         self.place_before_returning(id);
+        self.return_retries(id);
         self.serve_early_users(id);
         self.serve_followers(id);
         self.send_ahead(id);
@@ -504,13 +510,10 @@ impl Placement {
         by_path.or(pool.waiting.first().map(|&(_, hand_off)| hand_off))
     }
 
-    /// The hand-offs on leaving members that can be started again elsewhere, once those queued there have been recalled.
-    fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
+    /// The hand-offs on leaving members, once those queued there have been recalled.
+    pub(super) fn stranded(&self, id: PoolId) -> Vec<HandOffId> {
         let leaving = self.pools[id].members.shedding().filter(|(_, it)| it.leaving && it.queued().next().is_none());
-        leaving
-            .flat_map(|(_, member)| member.running.iter().copied())
-            .filter(|&hand_off| self.may_restart(hand_off))
-            .collect()
+        leaving.flat_map(|(_, member)| member.running.iter().copied()).collect()
     }
 
     pub(super) fn may_restart(&self, hand_off: HandOffId) -> bool {
@@ -633,8 +636,10 @@ impl Placement {
         if pool.usage.lifetime == PoolLifetime::Item && users == 0 && pool.early.is_empty() {
             return self.remove_pool(id);
         }
-        let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && self.stranded(id).is_empty();
-        let no_more_items = no_more_items && (pool.members.totals().queued == 0 || pool.spare_width() == 0);
+        let has_stranded = !self.stranded(id).is_empty();
+        let unneeded = pool.waiting.is_empty() && pool.understudies.is_empty() && !has_stranded;
+        let no_more_items =
+            no_more_items && !has_stranded && (pool.members.totals().queued == 0 || pool.spare_width() == 0);
         // The root would ask for its GPUs only with the next beat.
         let is_rival = |other: &Pool| other.is_starved(self.now) && other.usage.needs == pool.usage.needs;
         let is_wanted = users == 0 && self.pools.values().any(is_rival);

@@ -607,6 +607,16 @@ pub(crate) enum ToRoot {
     Unfreeze {
         id: u64,
     },
+    /// The subgraph at this path has left a child that stays for other work, and will never come back to it.
+    Deserted {
+        engine: EngineId,
+        path: Path,
+    },
+    /// A step waits for a pool's slot, which an unchecked command upstream of it has.
+    AwaitsUnchecked {
+        follower: String,
+        holder: String,
+    },
     /// Asks for what a command that is about to start needs.
     Secrets {
         id: u64,
@@ -712,7 +722,7 @@ impl ToRoot {
     pub fn climbs_tree(&self) -> bool {
         matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
             || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. } | Self::Spend { .. } | Self::Withdraw(_))
-            || matches!(self, Self::Caught { .. })
+            || matches!(self, Self::Caught { .. } | Self::Deserted { .. })
     }
 }
 

@@ -105,19 +105,20 @@ impl Broker {
         self.scarcity.crowded.insert(among, self.now + CROWDED_TIME);
     }
 
-    /// The engine is being drained. If it only waits for a child that isn't coming, it gives its work back: that child's
-    /// host may be waiting for it to end.
+    /// The engine is being drained. If it stands still with no successor coming, and the run waits for an engine that
+    /// isn't coming either, it gives its work back: their host may be waiting for it to end.
     pub fn leaving(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);
-        let is_in_vain = |id: AllocationId| {
-            let Allocation { want, since, .. } = &self.allocations[id];
-            *since + PATIENCE <= self.now && self.stock.kinds.get(&want.needs).is_none_or(|kind| kind.unused() == 0)
+        let Some(own) = self.allocations.of_engine(engine).map(|id| &self.allocations[id]) else { return };
+        let is_none_coming = |needs: &Needs| self.stock.kinds.get(needs).is_none_or(|kind| kind.unused() == 0);
+        let is_in_vain = |it: &Allocation| {
+            it.engine.is_none()
+                && !it.want.optional
+                && it.since + PATIENCE <= self.now
+                && is_none_coming(&it.want.needs)
         };
-        let is_idle = |allocation: &Allocation| !allocation.is_pinned() && self.quiet_at(allocation) <= self.now;
-        if self.allocations.of_engine(engine).is_some_and(|id| is_idle(&self.allocations[id]))
-            && self.allocations.is_stuck(engine)
-            && self.allocations.children(engine).all(is_in_vain)
-        {
+        let is_idle = !own.is_pinned() && self.quiet_at(own) <= self.now;
+        if is_idle && is_none_coming(&own.want.needs) && self.allocations.waiting().any(is_in_vain) {
             self.evict(engine);
         }
     }

@@ -1,5 +1,7 @@
 //! Running work is moved to a fresh engine, at a moment when that costs least.
 
+mod pools;
+
 use crate::story;
 use offshoot_core::{Event, MoveReason};
 use offshoot_sim::{Hazard, Scene};

@@ -1,5 +1,6 @@
 //! Steps that share a pool by its name, and read one another's output.
 
+mod losses;
 mod slots;
 
 use crate::story;

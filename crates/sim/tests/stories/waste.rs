@@ -60,8 +60,7 @@ fn open_bug_an_item_that_is_read_again_stops_its_once_command() {
 }
 
 #[test]
-#[should_panic = "the spool can't hold its output until its place is free"]
-fn open_bug_a_finished_live_command_keeps_its_place_from_an_earlier_step() {
+fn a_finished_live_command_leaves_its_place_to_an_earlier_step() {
     story(
         r#"
         let gate = exec(["gate", "unchecked=1"], check: false).status

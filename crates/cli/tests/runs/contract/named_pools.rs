@@ -72,15 +72,28 @@ fn the_work_goes_on_after_its_only_engine_is_killed_and_after_the_root_is() {
 }
 
 #[test]
-fn a_command_that_prints_until_it_is_stopped_shares_its_slot_with_its_reader() {
+fn an_unchecked_command_keeps_its_slot_and_the_run_says_who_waits() {
     let body = r#"
         let one = pool(size: 1)
-        sh("while echo y; do sleep 0.05; done", check: false) on one | exec(["head", "-2"]) on one | stdout()"#;
+        let list = sh('''touch "$LC_TEST_FOLDER/busy"; echo y; hold go; rm "$LC_TEST_FOLDER/busy"''', check: false) on one
+        list | sh('''[ ! -e "$LC_TEST_FOLDER/busy" ]; cat''') on one | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "");
+    run.until_it_says("waits for the slot of `list/sh`");
+    folder.release("go");
+    assert_eq!(run.succeeds().text(), "y\n");
+}
+
+#[test]
+fn a_command_that_prints_until_it_is_stopped_streams_to_its_reader_in_another_slot() {
+    let body = r#"
+        let two = pool(size: 1, slots: 2)
+        sh("while echo y; do sleep 0.05; done", check: false) on two | exec(["head", "-2"]) on two | stdout()"#;
     assert_eq!(printed(body), "y\ny\n");
 }
 
 #[test]
-fn so_does_a_live_one() {
+fn a_live_command_shares_its_slot_with_its_reader() {
     let folder = Folder::new();
     let body = r#"
         let one = pool(size: 1)
@@ -138,7 +151,7 @@ fn a_slot_that_is_shared_leaves_the_pools_other_engine_free() {
         let reader = feed | sh('''touch "$LC_TEST_FOLDER/shared"; cat''', live: true) on p
         reader | append("log")
         let up = sh('''until [ -e "$LC_TEST_FOLDER/up" ]; do sleep 0.1; done''')
-        let job = sh('''cd "$LC_TEST_FOLDER"; touch job; until [ -e shared ]; do sleep 0.1; done''', after: [up]) on p
+        let job = sh('''cd "$LC_TEST_FOLDER"; touch job; until [ -e shared ]; do sleep 0.1; done''', live: true, after: [up]) on p
         sh('''touch "$LC_TEST_FOLDER/done"''', after: [job]) on p"#;
     let attempt = || {
         let folder = Folder::new();

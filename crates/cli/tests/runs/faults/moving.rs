@@ -182,3 +182,14 @@ fn a_running_each_moves_without_its_saved_items() {
     run.succeeds();
     assert_eq!((folder.text("log"), folder.tally("item")), (data::numbered_lines(0..8), 9));
 }
+
+#[test]
+fn a_drain_fails_if_a_live_command_stays() {
+    let folder = Folder::new();
+    let mut run = folder.start_body("sh('''hold go; echo end''', live: true) on engine() | stdout()", "");
+    run.until_held("go", 1);
+    let drain = folder.offshoot(&format!("drain {} {}", run.state.clone(), run.engine_at(1).engine));
+    assert!(!drain.status.success() && String::from_utf8_lossy(&drain.stderr).contains("stays for `sh`"), "{drain:?}");
+    folder.release("go");
+    assert_eq!((run.succeeds().text(), folder.tally("go")), ("end\n", 1));
+}
