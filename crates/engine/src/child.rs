@@ -268,6 +268,7 @@ impl Child<'_> {
         runner: &Runner,
         tapes: &mut Tapes,
     ) -> Option<Posting> {
+        let is_irreplaceable = tapes.is_irreplaceable();
         let woken = async {
             // Only the end of the process could stop a treatment that is still at work for the engine that was.
             let jobs = async {
@@ -276,7 +277,7 @@ impl Child<'_> {
                 }
             };
             tokio::time::timeout(JOBS_WAIT_MAX, jobs).await.ok()?;
-            self.ticket.badge.as_ref()?.wait(engine).await.ok()
+            self.ticket.badge.as_ref()?.wait(engine, is_irreplaceable).await.ok()
         };
         let mut signals = self.stop_signals.clone();
         tokio::select! {

@@ -60,6 +60,9 @@ pub(crate) struct Dormant {
     pub sleeper: Sleeper,
     /// The last that it has been.
     pub engine: EngineId,
+    /// Whether it has a command that may not start again.
+    #[serde(default)]
+    pub is_irreplaceable: bool,
 }
 
 impl Dormitory {
@@ -89,14 +92,14 @@ impl Dormitory {
 
 impl Badge {
     /// Waits until the run wants this process, which was last `engine`. It fails once there is no orchestrator.
-    pub async fn wait(&self, engine: EngineId) -> io::Result<Posting> {
+    pub async fn wait(&self, engine: EngineId, is_irreplaceable: bool) -> io::Result<Posting> {
         let (dialer, patience) = match &self.key {
             Some(key) => (Dialer::pinned(&self.address, key, DORMITORY_NAME)?, RESTART_TIME_MAX),
             None => (Dialer::new(&format!("tcp://{}", self.address), "", DORMITORY_NAME)?, Duration::ZERO),
         };
         let mut hopeful_at = Instant::now();
         loop {
-            match self.ask(&dialer, engine).await {
+            match self.ask(&dialer, engine, is_irreplaceable).await {
                 Ok(posting) => return Ok(posting),
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
                 Err(error) if error.kind() != ErrorKind::ConnectionRefused => hopeful_at = Instant::now(),
@@ -107,7 +110,7 @@ impl Badge {
         }
     }
 
-    async fn ask(&self, dialer: &Dialer, engine: EngineId) -> io::Result<Posting> {
+    async fn ask(&self, dialer: &Dialer, engine: EngineId, is_irreplaceable: bool) -> io::Result<Posting> {
         let (reader, mut writer, _) = within(DIAL_TIME_MAX, dialer.dial()).await?;
         let (token, sleeper) = (self.token.clone(), self.sleeper.clone());
         writer
@@ -117,6 +120,7 @@ impl Badge {
                 token,
                 sleeper,
                 engine,
+                is_irreplaceable,
             }])
             .await?;
         // A run waits less long for this process than it takes to give up on a silent leader.
@@ -164,7 +168,7 @@ mod tests {
             }
         };
         tokio::select! {
-            posting = within(Duration::from_secs(120), badge.wait(1)) => assert_eq!(posting.unwrap().engine, 2),
+            posting = within(Duration::from_secs(120), badge.wait(1, false)) => assert_eq!(posting.unwrap().engine, 2),
             () = orchestrators => unreachable!(),
         }
     }

@@ -1,5 +1,7 @@
 //! Says which dormant attempts may thaw: those whose tokens are in the journal, and unspent.
 //!
+//! An attempt keeps its token when it thaws, so no fault finds it without one. Another start at its place spends that.
+//!
 //! A token is *retired* here at once. The engines that it passed through forget it only when that is durable, so until
 //! then they still ask before they start its command again.
 
@@ -7,9 +9,9 @@ use super::{Coordinator, Directive, Stage};
 use crate::checkpoints::{Keepsake, Path, Seams, Token, without_keys};
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
-use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Kept, Peer, Time, TokenId};
+use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Kept, Peer, Status, Time, TokenId};
 use offshoot_fleet::{DormancyOrder, Order, RunnerId, Want};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// This many new tokens are worth a commit before the next beat, which comes after a wait for more.
 const TOKENS_A_COMMIT_MIN: usize = 4;
@@ -42,16 +44,18 @@ struct Runner {
     tokens: BTreeMap<u64, Known>,
     /// Whether any has been of a command that ran for long enough to be frozen.
     has_had_process: bool,
-    /// The highest of its tokens when it was last woken.
-    woken_with: u64,
+    /// Those that it was last woken with, until each has thawed.
+    owed: BTreeSet<u64>,
     /// Whether that engine has finished, and was told to lie dormant.
     is_resting: bool,
+    /// Whether it is an earlier root's, and has yet to be woken.
+    is_inherited: bool,
 }
 
 impl Runner {
     /// Whether it was woken for something that it has yet to give.
     fn owes_a_thaw(&self) -> bool {
-        self.tokens.keys().next().is_some_and(|&first| first <= self.woken_with)
+        self.owed.iter().any(|number| self.tokens.contains_key(number))
     }
 
     fn has_bulky_result(&self) -> bool {
@@ -77,6 +81,8 @@ pub(super) struct Dormancy {
     early_wants: Vec<Want>,
     /// Until they are released. Any other engine's runner has the engine's own id.
     woken: BTreeMap<EngineId, RunnerId>,
+    /// Those that have been let thaw, until they are offered again. That offer brings none back which was retired since.
+    thawing: BTreeSet<TokenId>,
     /// Those that the journal has yet to be told of.
     retired: Vec<Known>,
     /// Those that the journal may not have yet, with the commit that will see to that once there is one.
@@ -142,7 +148,7 @@ impl Dormancy {
     }
 
     fn runner(&mut self, now: Time, id: RunnerId) -> &mut Runner {
-        let (is_called, called_off, tokens, has_had_process, woken_with, is_resting) = Default::default();
+        let (is_called, called_off, tokens, has_had_process, owed, is_resting) = Default::default();
         self.runners.entry(id).or_insert(Runner {
             engine: id,
             is_called,
@@ -150,8 +156,9 @@ impl Dormancy {
             seen_at: now,
             tokens,
             has_had_process,
-            woken_with,
+            owed,
             is_resting,
+            is_inherited: false,
         })
     }
 
@@ -201,6 +208,7 @@ impl Coordinator {
     /// The journal has been read. A copy of it can't tell what has started since it was made.
     pub(super) fn inherit_tokens(&mut self) {
         self.dormancy.runners.retain(|_, runner| !runner.tokens.is_empty());
+        self.dormancy.runners.values_mut().for_each(|runner| runner.is_inherited = true);
         let tokens = self.dormancy.tokens().map(|token| Keepsake::Token(token.clone().into(), Kept::Process));
         self.direct(Directive::InheritTokens(
             tokens.chain([Keepsake::Seams(self.dormancy.seams.under(&[]))]).collect(),
@@ -226,16 +234,20 @@ impl Coordinator {
 
     fn on_token(&mut self, token: Token, kept: Kept) {
         let (runner, me) = (token.id.runner, self.outbox.me.id);
-        if let Some(known) = self.dormancy.runners.get_mut(&runner).and_then(|it| it.tokens.get_mut(&token.id.number)) {
-            known.kept = kept;
-            return;
-        }
         let engine = self.dormancy.runners.get(&runner).map_or(runner, |it| it.engine);
         let lineage = self.lineage(engine).map(|member| member.peer.id);
         let knowers = lineage.filter(|&it| it != me).chain([me]).collect();
+        let has_thawed = self.dormancy.thawing.remove(&token.id);
+        if let Some(runner) = self.dormancy.runners.get_mut(&runner)
+            && let Some(known) = runner.tokens.get_mut(&token.id.number)
+        {
+            (known.kept, known.knowers) = (kept, knowers);
+            runner.owed.remove(&token.id.number);
+            return;
+        }
         let is_crowded =
             self.dormancy.token_count as u64 * TOKEN_BYTES >= self.settings.limits.work_bytes / MEMORY_SHARE;
-        if !self.allows_thaws() || is_crowded && kept != Kept::Process {
+        if !self.allows_thaws() || has_thawed || is_crowded && kept != Kept::Process {
             return self.dormancy.retired.push(Known { token, kept, knowers });
         }
         self.dormancy.add(self.now, Known { token: token.clone(), kept, knowers });
@@ -286,15 +298,20 @@ impl Coordinator {
         self.dormancy.remove(token).map(|known| self.dormancy.retired.push(known)).is_some()
     }
 
-    /// One that is retired already is committed too, since that may not be durable yet. Says whether it may thaw.
+    /// Says whether it may thaw. That takes a commit too, which no root makes once it has been replaced.
     pub(super) fn on_spend(&mut self, from: Peer, id: u64, token: TokenId) -> bool {
-        let may_thaw = self.retire_token(token) && self.allows_thaws();
+        let is_unspent =
+            self.dormancy.runners.get(&token.runner).is_some_and(|it| it.tokens.contains_key(&token.number));
+        let may_thaw = is_unspent && self.allows_thaws();
+        _ = if may_thaw { self.dormancy.thawing.insert(token) } else { self.retire_token(token) };
         // A frozen process may hold a lock that the next attempt needs.
         if !self.dormancy.has_tokens(token.runner) && self.is_away(token.runner) {
             self.discard_runners(&[token.runner]);
         }
         self.seal();
-        self.journal_durably(vec![Entry::Spent(token)], Vec::new(), from, FromRoot::Spent { id, may_thaw });
+        // One that was retired already is committed too, since that may not be durable yet.
+        let spent = Vec::from_iter((!may_thaw).then_some(Entry::Spent(token)));
+        self.journal_durably(spent, Vec::new(), from, FromRoot::Spent { id, may_thaw });
         may_thaw
     }
 
@@ -337,7 +354,17 @@ impl Coordinator {
 
     /// Nothing that has started so far will ever thaw.
     pub(super) fn spend_all_tokens(&mut self) {
-        let (away, here): (Vec<_>, Vec<_>) = self.dormancy.runners.keys().partition(|&&runner| self.is_away(runner));
+        self.spend_tokens_of(|_| true);
+    }
+
+    /// A root that gets no engine may only have been given the wrong orchestrator, so it leaves what it has never woken.
+    pub(super) fn spend_tokens_at_end(&mut self, status: Status) {
+        self.spend_tokens_of(|runner| status != Status::NoEngine || !runner.is_inherited);
+    }
+
+    fn spend_tokens_of(&mut self, is_over: impl Fn(&Runner) -> bool) {
+        let runners = self.dormancy.runners.iter().filter(|(_, runner)| is_over(runner)).map(|(&id, _)| id);
+        let (away, here): (Vec<_>, Vec<_>) = runners.partition(|&runner| self.is_away(runner));
         self.discard_runners(&away);
         here.into_iter().for_each(|runner| self.dormancy.retire_runner(runner));
         if !self.dormancy.is_journalled {
@@ -443,7 +470,8 @@ impl Coordinator {
         let Some(id) = self.dormancy.woken.get(&engine).copied() else { return };
         let runner = self.dormancy.runner(self.now, id);
         (runner.is_called, runner.called_off, runner.is_resting) = (false, Vec::new(), false);
-        runner.woken_with = runner.tokens.keys().next_back().copied().unwrap_or(0);
+        runner.is_inherited = false;
+        runner.owed = runner.tokens.keys().copied().collect();
         let before = std::mem::replace(&mut runner.engine, engine);
         self.forget_orphan(before);
     }

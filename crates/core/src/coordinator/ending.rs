@@ -272,7 +272,7 @@ impl Coordinator {
     fn shut_down(&mut self, outcome: Outcome) {
         self.stage = Stage::Over;
         Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|engine| self.stop_granting(engine));
-        self.spend_all_tokens();
+        self.spend_tokens_at_end(outcome.status);
         self.direct(Directive::FlushCheckpoints);
         // The log is kept whole: the commands that are stopped are heard until they are gone.
         let patience = self.settings.lease.min(self.settings.grace + LOG_DELIVERY_MAX);

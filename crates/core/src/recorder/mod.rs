@@ -156,6 +156,11 @@ impl Recorder {
         self.tapes.values().any(|tape| tape.token().is_some())
     }
 
+    /// Whether one of those is of a command that may not start again.
+    pub fn is_irreplaceable(&self) -> bool {
+        self.tapes.values().any(Tape::is_irreplaceable)
+    }
+
     /// Takes the core's [`crate::Action::Command`].
     pub fn on_order(&mut self, now: Time, id: u64, order: CommandOrder) {
         let attempt = self.adopted.get(&id).copied().unwrap_or(self.base + id);
@@ -167,10 +172,7 @@ impl Recorder {
             }
             CommandOrder::Tape(begin @ TapeOrder::Begin { .. }) => self.next = Some(begin),
             CommandOrder::Spawn(spec) => self.spawn(now, id, spec),
-            CommandOrder::Go if self.adopted.contains_key(&id) => {
-                let token = self.new_token();
-                self.change(attempt, |tape, out| tape.thaw(now, token, out));
-            }
+            CommandOrder::Go if self.adopted.contains_key(&id) => self.change(attempt, |tape, out| tape.thaw(now, out)),
             CommandOrder::Tape(TapeOrder::Logged(place)) => {
                 let bytes_max = self.log_share(attempt);
                 self.change(attempt, |tape, _| tape.on_logged(place, bytes_max));

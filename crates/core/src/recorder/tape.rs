@@ -71,6 +71,7 @@ pub(super) struct Tape {
     salvage: bool,
     /// Whether it is `once` or `live`.
     runs_once: bool,
+    restarts: bool,
     /// All that it prints is then wanted, although it ends as lost.
     is_interrupted: bool,
 }
@@ -113,6 +114,7 @@ impl Tape {
             reports_exit: spec.reports_exit,
             salvage: spec.salvage || spec.live,
             runs_once: spec.once || spec.live,
+            restarts: spec.restart,
             is_interrupted: false,
         }
     }
@@ -126,6 +128,10 @@ impl Tape {
 
     pub fn token(&self) -> Option<TokenId> {
         self.token
+    }
+
+    pub fn is_irreplaceable(&self) -> bool {
+        self.token.is_some() && self.runs_once && !self.restarts
     }
 
     pub fn bytes(&self) -> u64 {
@@ -335,14 +341,14 @@ impl Tape {
         }
     }
 
-    /// `token` replaces the one that was spent. The core hears all that earlier ones did but the output, which it asks for.
-    pub fn thaw(&mut self, now: Time, token: TokenId, out: &mut Actions) {
+    /// It keeps its token. The core hears all that earlier ones did but the output, which it asks for.
+    pub fn thaw(&mut self, now: Time, out: &mut Actions) {
         let Stage::Matching { id, since, is_matched: true } = self.stage else { return };
         self.stage = Stage::Live { id };
         if let Kept::Result { has_thawed, .. } = &mut self.kept {
             *has_thawed = true;
         }
-        self.offer(token, out);
+        self.token.into_iter().for_each(|token| self.offer(token, out));
         self.started_at.iter_mut().for_each(|at| *at += now.saturating_sub(since));
         out.push_back(RecorderAction::Thaw { attempt: self.attempt });
         self.inputs.iter_mut().for_each(Intake::thaw);

@@ -161,6 +161,10 @@ impl Tapes {
         self.recorder.has_tokens()
     }
 
+    pub fn is_irreplaceable(&self) -> bool {
+        self.recorder.is_irreplaceable()
+    }
+
     /// The core has exited as an orphan. Returns once every command is frozen or gone.
     pub async fn freeze(&mut self, runner: &Runner) {
         runner.freeze().await;

@@ -1,7 +1,7 @@
 //! Runners: the processes of lost engines, which lie dormant until their run wakes them as other engines.
 //!
 //! A runner keeps the place of the engine that it last was, even if that is an earlier root's. Losing one costs only
-//! the work that is frozen there, so it is the first to give way.
+//! the work that is frozen there, so it is the first to give way, unless that would fail its run.
 
 use super::{Engine, Run, Scheduler};
 use crate::backend::{Backend, Key};
@@ -36,6 +36,8 @@ pub(super) struct Runner {
     pub has_reported: bool,
     /// As it has reported. After a restart its session doesn't tell, since all runs' warm machines share one.
     run_id: Option<String>,
+    /// It has reported a `once` or `live` command that may not start again, so it keeps its place as it did at work.
+    is_irreplaceable: bool,
 }
 
 impl<B: Backend> Scheduler<B> {
@@ -66,7 +68,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     /// A runner that was `last` that engine waits for a posting. False if it is unknown so far, or unwanted.
-    pub fn admit_dormant(&mut self, now: Duration, sleeper: Sleeper, last: EngineId) -> bool {
+    pub fn admit_dormant(&mut self, now: Duration, sleeper: Sleeper, last: EngineId, is_irreplaceable: bool) -> bool {
         let key = self.stock.engine_on(sleeper.machine).unwrap_or(sleeper.machine);
         if last == key.engine {
             self.note_quiet(key);
@@ -88,7 +90,7 @@ impl<B: Backend> Scheduler<B> {
             return false;
         }
         let runner = self.runner(now, key);
-        (runner.has_reported, runner.run_id) = (true, Some(sleeper.run));
+        (runner.has_reported, runner.run_id, runner.is_irreplaceable) = (true, Some(sleeper.run), is_irreplaceable);
         self.call_for(key).into_iter().for_each(|call| self.answer_call(call, key));
         true
     }
@@ -97,7 +99,12 @@ impl<B: Backend> Scheduler<B> {
         let until = now + self.reap_after + DORMANCY_MAX;
         self.dormancy.review_at.get_or_insert(until);
         self.changed = true;
-        self.dormancy.runners.entry(key).or_insert(Runner { until, has_reported: false, run_id: None })
+        self.dormancy.runners.entry(key).or_insert(Runner {
+            until,
+            has_reported: false,
+            run_id: None,
+            is_irreplaceable: false,
+        })
     }
 
     /// Releases the engine, but leaves its process.
@@ -224,7 +231,8 @@ impl<B: Backend> Scheduler<B> {
         if self.evicted.iter().copied().any(is_in_the_way) {
             return true;
         }
-        let victims = self.dormancy.runners.iter().filter(|it| is_in_the_way(*it.0) && self.call_for(*it.0).is_none());
+        let victims = self.dormancy.runners.iter().filter(|(_, runner)| !runner.is_irreplaceable);
+        let victims = victims.filter(|it| is_in_the_way(*it.0) && self.call_for(*it.0).is_none());
         let victim = victims.min_by_key(|(key, runner)| (runner.has_reported, runner.until, **key));
         let Some((&key, _)) = victim.filter(|_| !self.frees_a_place(session, among)) else {
             return false;

@@ -175,7 +175,7 @@ impl<B: Backend> Server<B> {
             Input::Dormant(dormant, posting) => {
                 let machine = dormant.sleeper.machine;
                 self.at_desk.retain(|_, waiting| !waiting.is_closed());
-                if self.scheduler.admit_dormant(now, dormant.sleeper, dormant.engine) {
+                if self.scheduler.admit_dormant(now, dormant.sleeper, dormant.engine, dormant.is_irreplaceable) {
                     self.at_desk.insert(machine, posting);
                 }
             }

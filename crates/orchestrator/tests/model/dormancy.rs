@@ -75,8 +75,12 @@ impl Rig {
     }
 
     fn fall_dormant(&mut self) {
+        self.report(false);
+    }
+
+    fn report(&mut self, is_irreplaceable: bool) {
         let sleeper = Sleeper { run: format!("run{VERSION}"), runner: FIRST.engine, machine: FIRST };
-        self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine);
+        self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine, is_irreplaceable);
     }
 
     fn wakes(&mut self, session: u64) -> bool {
@@ -103,6 +107,20 @@ fn only_its_own_run_wakes_it_even_after_the_last_roots_engines_were_reaped() {
     assert_eq!((rig.wakes(2), rig.wakes(3), rig.stops()), (false, true, &[][..]));
     rig.ask(3, Request::Release { engine: 7, unused: false, silent: false });
     assert_eq!(rig.stops(), [FIRST]);
+}
+
+#[test]
+fn it_keeps_its_place_for_a_command_that_may_not_start_again() {
+    for is_irreplaceable in [false, true] {
+        let mut rig = Rig::new();
+        rig.scheduler.disconnect(rig.now, FIRST.session);
+        rig.report(is_irreplaceable);
+        rig.connect(2, "another");
+        rig.start(2, 1, Priority::Essential);
+        rig.wait(REAP_AFTER);
+        rig.connect(3, "run");
+        assert_eq!((rig.stops().is_empty(), rig.wakes(3)), (is_irreplaceable, is_irreplaceable));
+    }
 }
 
 #[test]
@@ -206,7 +224,7 @@ fn those_that_were_warm_stay_with_their_own_runs_after_a_restart() {
     rig.find(other);
     rig.fall_dormant();
     let sleeper = Sleeper { run: format!("another{VERSION}"), runner: FIRST.engine, machine: other };
-    rig.scheduler.admit_dormant(rig.now, sleeper, FIRST.engine);
+    rig.scheduler.admit_dormant(rig.now, sleeper, FIRST.engine, false);
     rig.connect(2, "another");
     rig.ask(2, Request::Close);
     rig.connect(3, "run");

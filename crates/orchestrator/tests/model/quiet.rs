@@ -178,6 +178,7 @@ impl World {
             self.now,
             Sleeper { run: format!("run{VERSION}"), runner: key.engine, machine: key },
             last,
+            false,
         );
     }
 

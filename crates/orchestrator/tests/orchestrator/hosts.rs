@@ -105,7 +105,7 @@ async fn a_dormant_engine_gives_way_though_its_run_ended_while_its_host_was_away
     ended.start_eventually(1, Needs::default()).await;
     let dormant = stage.started(1).await;
     let badge = dormant.ticket.badge.clone().unwrap();
-    tokio::spawn(async move { badge.wait(1).await });
+    tokio::spawn(async move { badge.wait(1, false).await });
     // Nothing tells when it has reported. If it does so late, the test only shows less.
     tokio::time::sleep(std::time::Duration::from_millis(500)).await;
 

@@ -130,6 +130,11 @@ impl World<'_> {
     pub(super) fn finish(&mut self, outcome: Outcome) {
         self.length.get_or_insert(self.steps);
         self.era.endings += 1;
+        if outcome.status == Status::NoEngine {
+            // What earlier roots have left may thaw after that.
+            let inherited = self.runners.range_mut(..self.root).flat_map(|(_, runner)| runner.started.values_mut());
+            inherited.for_each(|started| started.era.endings += 1);
+        }
         let past = self.machines.get(&self.root).and_then(|root| root.core.experience(false));
         past.into_iter().for_each(|past| self.scenario.history.learn(self.scenario.seed, past));
         self.count(&format!("ended as {:?}", outcome.status));

@@ -142,6 +142,40 @@ fn a_failure_that_comes_to_an_orphan_is_kept() {
 }
 
 #[test]
+fn one_is_thawed_at_whatever_moment_the_second_root_dies() {
+    let program = format!("{} on engine() | write(\"out\")", deploy("0", ""));
+    for micros in (0..12_000).step_by(250) {
+        story(&program).with_dormancy().tell_once(|run| {
+            run.keep_running("deploy0");
+            wait_until_quiet(run);
+            run.kill(run.root());
+            run.until(|run| run.count("commands matched") == 1);
+            let moment = run.now() + std::time::Duration::from_micros(micros);
+            run.until(|run| run.now() >= moment);
+            run.strike(Hazard::PowerLoss, run.root());
+            run.finish();
+            assert_no_root_failed(run, &format!("after {micros} µs"));
+        });
+    }
+}
+
+#[test]
+fn a_root_that_gets_no_engine_leaves_it_to_the_next() {
+    let program = format!("{} on engine() | xor(1) on engine() | write(\"out\")", deploy("0", ""));
+    let deadline = std::time::Duration::from_secs(4);
+    let story = story(&program).with_dormancy().with(move |it| it.weather.deadline = Some(deadline));
+    story.tell(|run| {
+        run.keep_running("deploy0");
+        wait_until_quiet(run);
+        run.set_capacity(0);
+        run.kill(run.root());
+        run.finish();
+        let statuses = Vec::from_iter(run.outcomes().iter().map(|it| it.status));
+        assert_eq!(statuses, [Status::NoEngine, Status::Succeeded]);
+    });
+}
+
+#[test]
 fn a_reader_of_both_kinds_of_input_thaws_only_if_the_repeatable_command_does() {
     for (place, starts) in [("", 2), ("on engine()", 1)] {
         story(&format!(

@@ -11,7 +11,7 @@ use offshoot_graph::{CommandSpec, Piece, Provenance};
 #[derive(Default)]
 pub(super) struct Thawing {
     is_recorded: bool,
-    /// That of the last attempt at its place, until it is spent.
+    /// That of the last attempt at its place, until the root has answered for it.
     earlier: Option<Box<Token>>,
     /// Whether the recorder has that attempt, and it has had the same inputs.
     is_matched: bool,
@@ -165,11 +165,14 @@ impl Execution {
     /// For a command that could start now. Says whether it must wait for the root.
     pub(super) fn spend_token(&mut self, id: NodeId) -> bool {
         let (is_once, run) = (self.nodes[id].step().contents.has(Contents::ONCE), self.command(id));
-        // A `once` command that may thaw spends it with its claim.
+        // A `once` command that may thaw asks with its claim.
         let earlier = run.thawing.earlier.as_ref().filter(|_| !(is_once && run.thawing.is_matched));
         let Some(token) = earlier.map(|token| token.id) else { return false };
         run.stage = Stage::Spending;
         let request = ToRoot::Spend { id: run.id, token };
+        if !run.thawing.is_matched {
+            self.outbox.tell_root(ToRoot::Withdraw(token));
+        }
         self.outbox.tell_root(request);
         true
     }
@@ -183,7 +186,9 @@ impl Execution {
         else {
             return;
         };
-        self.tokens_mut(self.top_of(id)).remove(&token.place, token.id);
+        if !may_thaw {
+            self.tokens_mut(self.top_of(id)).remove(&token.place, token.id);
+        }
         let run = self.command(id);
         if run.thawing.is_matched && !may_thaw {
             return self.order(id, CommandOrder::Tape(TapeOrder::Discard));
