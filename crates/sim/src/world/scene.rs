@@ -88,6 +88,10 @@ impl<'a> Scene<'a> {
         self.world.root
     }
 
+    pub fn has_root(&self) -> bool {
+        self.world.machines.contains_key(&self.root())
+    }
+
     /// Those that are alive, but the root.
     pub fn engines(&self) -> Vec<EngineId> {
         self.world.machines.keys().copied().filter(|engine| *engine != self.root()).collect()

@@ -30,9 +30,10 @@ fn draw_program(dice: &mut Dice) -> String {
         format!(r#"exec(["{name}", "prelude=40", "works_ms={time}"{option})"#)
     };
     let after = dice.one_of(["", "", ", after: [base]"]);
-    let item = match dice.range(0..=3) {
+    let item = match dice.range(0..=4) {
         0 => format!("({} {}) | {} on {place}", build(dice, "build{n}"), other(dice), deploy("{n}", after)),
         1 => format!("{{ {} | {} }} on {place}", build(dice, "build{n}"), deploy("{n}", after)),
+        2 => format!("{{ {} on {own} }} on {place}", deploy("{n}", after)),
         _ => format!("{} on {place}", deploy("{n}", after)),
     };
     let mut body = format!("let few = {})\n", draw_pool(dice));
@@ -63,10 +64,13 @@ fn deploys() -> impl Iterator<Item = String> {
     (0..DEPLOYS_MAX).map(|number| format!("deploy{number}"))
 }
 
+fn count_starts(run: &Scene<'_>) -> usize {
+    deploys().map(|it| run.starts(&it)).sum()
+}
+
 fn wait_until_quiet(run: &mut Scene<'_>) {
-    let starts = |run: &Scene<'_>| deploys().map(|it| run.starts(&it)).sum::<usize>();
     let mut before = None;
-    while before.replace(starts(run)) != Some(starts(run)) {
+    while before.replace(count_starts(run)) != Some(count_starts(run)) {
         run.wait_ms(QUIET_MS);
     }
 }
@@ -113,7 +117,12 @@ fn count_thaws(seed: u64) -> u64 {
         while run.outcomes().is_empty() {
             let running = Vec::from_iter(deploys().filter(|it| run.running(it) > 0));
             if !running.is_empty() && dice.percent(70) {
+                let starts = count_starts(run);
                 strike_above(run, &mut dice);
+                run.wait_ms(dice.one_of([0, 0, 7_000, 9_000]) + dice.range(0..=3_000));
+                if count_starts(run) == starts && run.has_root() && dice.percent(40) {
+                    strike_above(run, &mut dice);
+                }
                 if dice.percent(70) {
                     wait_until_quiet(run);
                 }
