@@ -104,8 +104,9 @@ pub enum Order {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DormancyOrder {
-    /// The release that follows isn't to end the engine's process, which may lie dormant.
-    Spare { engine: EngineId },
+    /// The release that follows isn't to end the engine's process, which may lie dormant. It `is_irreplaceable` if it has a
+    /// command that may not start again.
+    Spare { engine: EngineId, is_irreplaceable: bool },
     /// As a start, but only this runner will do, once it is dormant. It is refused if that is known to be gone.
     Wake { engine: EngineId, runner: RunnerId },
     /// Ends the process, with all that is frozen there.

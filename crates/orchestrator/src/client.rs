@@ -160,8 +160,8 @@ struct Task {
     on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     /// Those whose `Start` may have reached the orchestrator, until they are released.
     engines: BTreeMap<EngineId, HeldEngine>,
-    /// Those that were released to lie dormant, with when, and their machines.
-    spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>)>,
+    /// Those that were released to lie dormant, with when, their machines, and whether they are irreplaceable.
+    spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>, bool)>,
     /// The wakes that have had no answer.
     calls: BTreeMap<EngineId, RunnerId>,
     /// The roots of a `Quiesce` that has had no answer.
@@ -203,7 +203,7 @@ impl Task {
 
     async fn greet(&mut self) -> io::Result<(Reader, Writer)> {
         let (mut reader, mut writer, _) = self.dialer.dial().await?;
-        let spared = |(&engine, &(_, machine))| HeldEngine { engine, machine, spared: true, ..Default::default() };
+        let spared = |(&engine, &(_, machine, _))| HeldEngine { engine, machine, spared: true, ..Default::default() };
         let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
         let age_ms = self.hello.age_ms + self.born.elapsed().as_millis() as u64;
@@ -324,9 +324,9 @@ impl Task {
             Some(Order::Release { engine, unused, silent }) => {
                 self.engines.remove(&engine);
                 self.calls.remove(&engine);
-                match self.welcome.dormancy && self.spared.contains_key(&engine) {
-                    true => Request::Spare { engine },
-                    false => Request::Release { engine, unused, silent },
+                match self.spared.get(&engine).filter(|_| self.welcome.dormancy) {
+                    Some(&(.., is_irreplaceable)) => Request::Spare { engine, is_irreplaceable },
+                    None => Request::Release { engine, unused, silent },
                 }
             }
             Some(Order::Arrived { engine }) => Request::Arrived { engine },
@@ -347,9 +347,10 @@ impl Task {
 
     fn follow(&mut self, order: DormancyOrder) -> Option<Request> {
         match order {
-            DormancyOrder::Spare { engine } => {
-                self.spared.retain(|_, (since, _)| since.elapsed() < 2 * DORMANCY_MAX);
-                self.spared.insert(engine, (Instant::now(), self.engines.get(&engine).and_then(|held| held.machine)));
+            DormancyOrder::Spare { engine, is_irreplaceable } => {
+                self.spared.retain(|_, (since, ..)| since.elapsed() < 2 * DORMANCY_MAX);
+                let machine = self.engines.get(&engine).and_then(|held| held.machine);
+                self.spared.insert(engine, (Instant::now(), machine, is_irreplaceable));
                 None
             }
             DormancyOrder::Wake { engine, runner } => {

@@ -153,6 +153,9 @@ pub enum Request {
     /// `dormancy`.
     Spare {
         engine: EngineId,
+        /// Whether it has a command that may not start again.
+        #[serde(default)]
+        is_irreplaceable: bool,
     },
     /// As a start that only this runner can serve. It is sent again on each connection, until it is answered.
     Wake {

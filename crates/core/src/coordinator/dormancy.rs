@@ -404,8 +404,8 @@ impl Coordinator {
             let resting = runners.values().filter(|it| it.is_resting).count();
             *no_rests_until <= self.now && resting < members_max * RESTING_A_MEMBER_MAX
         };
-        let is_sound = member.parent.is_some() && !member.is_silent && !member.is_vacated;
-        if is_sound && self.allows_thaws() && (runner.owes_a_thaw() || runner.has_bulky_result() && has_room()) {
+        let is_worth_it = runner.owes_a_thaw() || !member.is_silent && runner.has_bulky_result() && has_room();
+        if member.parent.is_some() && !member.is_vacated && self.allows_thaws() && is_worth_it {
             let runner = self.dormancy.runner(self.now, id);
             (runner.is_resting, runner.seen_at) = (true, self.now);
             self.departing.insert(engine, self.now + self.settings.lease);
@@ -443,21 +443,26 @@ impl Coordinator {
         }
     }
 
+    /// The places of its commands that may not start again. It must have tokens.
+    fn irreplaceable_on(&self, runner: RunnerId) -> impl Iterator<Item = Path> {
+        let tokens = &self.dormancy.runners[&runner].tokens;
+        let is_there = |place: &Path| tokens.values().any(|known| known.token.place == *place);
+        self.irreplaceable_commands().map(|it| without_keys(it)).filter(is_there)
+    }
+
     /// Passes a want on, with its runner only if that is still worth a wait.
     pub(super) fn ask_broker(&mut self, want: Want) {
         let Some(runner) = want.dormant.filter(|&runner| self.dormancy.has_tokens(runner)) else {
             return self.broker.want(self.now, want);
         };
-        let Runner { engine, tokens, .. } = &self.dormancy.runners[&runner];
-        let is_there = |place: &Path| tokens.values().any(|known| known.token.place == *place);
         // Any other engine could only fail the run.
-        let needed = Vec::from_iter(self.irreplaceable_commands().map(|it| without_keys(it)).filter(is_there));
+        let needed = Vec::from_iter(self.irreplaceable_on(runner));
         if !self.is_away(runner) {
             let is_early = needed.iter().any(|place| place.starts_with(&without_keys(&want.path)));
             return if is_early { self.dormancy.early_wants.push(want) } else { self.broker.want(self.now, want) };
         }
         // It may fall dormant only when its lease ends, but no other attempt could start before that either.
-        let is_needed = !needed.is_empty();
+        let (engine, is_needed) = (&self.dormancy.runners[&runner].engine, !needed.is_empty());
         let patience =
             self.orphans.time_left(*engine, self.now) + if is_needed { DORMANCY_MAX } else { self.settings.lease / 2 };
         let engine = self.broker.want_runner(self.now, want, runner, patience);
@@ -484,7 +489,8 @@ impl Coordinator {
             runner.called_off.push(engine);
         }
         if self.dormancy.has_tokens(runner) {
-            self.order_dormancy(DormancyOrder::Spare { engine });
+            let is_irreplaceable = self.irreplaceable_on(runner).next().is_some();
+            self.order_dormancy(DormancyOrder::Spare { engine, is_irreplaceable });
         }
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Runner {
     pub has_reported: bool,
     /// As it has reported. After a restart its session doesn't tell, since all runs' warm machines share one.
     run_id: Option<String>,
-    /// It has reported a `once` or `live` command that may not start again, so it keeps its place as it did at work.
+    /// It has a `once` or `live` command that may not start again, so it keeps its place as it did at work.
     is_irreplaceable: bool,
 }
 
@@ -108,9 +108,9 @@ impl<B: Backend> Scheduler<B> {
     }
 
     /// Releases the engine, but leaves its process.
-    pub(super) fn spare(&mut self, now: Duration, key: Key) {
+    pub(super) fn spare(&mut self, now: Duration, key: Key, is_irreplaceable: bool) {
         match self.engine(key) {
-            Some(Engine { stopping: false, .. }) => _ = self.runner(now, key),
+            Some(Engine { stopping: false, .. }) => self.runner(now, key).is_irreplaceable |= is_irreplaceable,
             _ => self.release(key, true),
         }
     }
@@ -119,7 +119,7 @@ impl<B: Backend> Scheduler<B> {
     pub(super) fn spare_again(&mut self, now: Duration, key: Key, machine: Option<Key>) {
         // After a restart, one that had been woken is found under its machine's name.
         let key = machine.filter(|it| it.session == key.session && self.engine(key).is_none()).unwrap_or(key);
-        self.spare(now, key);
+        self.spare(now, key, false);
         let is_unknown = self.engine(key).is_none() && self.stock.engine_on(key).is_none();
         if let Some(run) = self.runs.get_mut(&key.session).filter(|run| is_unknown && run.born_ms < 0) {
             run.unfound_runners.insert(key.engine);

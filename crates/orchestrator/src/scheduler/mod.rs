@@ -318,7 +318,7 @@ impl<B: Backend> Scheduler<B> {
                     }
                 });
             }
-            Request::Release { engine, silent: true, .. } | Request::Spare { engine }
+            Request::Release { engine, silent: true, .. } | Request::Spare { engine, .. }
                 if self.engine(Key { session, engine }).is_some_and(|it| it.stopping) =>
             {
                 self.stop(Key { session, engine }, true);
@@ -339,7 +339,7 @@ impl<B: Backend> Scheduler<B> {
             }
             Request::Offer { engine } => self.note_offer(Key { session, engine }),
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
-            Request::Spare { engine } => self.spare(now, Key { session, engine }),
+            Request::Spare { engine, is_irreplaceable } => self.spare(now, Key { session, engine }, is_irreplaceable),
             Request::Wake { engine, runner } => {
                 if self.runs.get(&session).is_some_and(|run| !run.closed && !run.knows(engine)) {
                     self.wake(now, Key { session, engine }, runner);
@@ -610,7 +610,7 @@ impl<B: Backend> Scheduler<B> {
         self.hold(key, Engine::new(needs, true));
         let Some(run) = self.runs.get_mut(&key.session) else { return };
         if run.unfound_runners.remove(&key.engine) && !run.closed {
-            self.spare(now, key);
+            self.spare(now, key, false);
         } else if run.closed || run.absent_since.is_none() {
             // A run that is here has claimed all the engines that it wants.
             self.release(key, false);

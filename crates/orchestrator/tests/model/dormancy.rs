@@ -124,6 +124,15 @@ fn it_keeps_its_place_for_a_command_that_may_not_start_again() {
 }
 
 #[test]
+fn it_keeps_its_place_on_its_roots_word_before_it_has_reported() {
+    let mut rig = Rig::new();
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: true });
+    rig.connect(2, "another");
+    rig.start(2, 1, Priority::Essential);
+    assert_eq!(rig.stops(), []);
+}
+
+#[test]
 fn it_outlasts_a_restart_and_a_posting_that_is_lost() {
     let mut rig = Rig::empty();
     rig.scheduler.report(rig.now, Report::Found { key: FIRST, needs: Needs::default() });
@@ -137,13 +146,13 @@ fn it_outlasts_a_restart_and_a_posting_that_is_lost() {
 #[test]
 fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken() {
     let mut rig = Rig::new();
-    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
     rig.connect(2, "another");
     rig.start(2, 1, Priority::Ahead);
     rig.ask(1, Request::Wake { engine: 7, runner: FIRST.engine });
     rig.start(2, 2, Priority::Wanted);
     assert_eq!(rig.stops(), []);
-    rig.ask(1, Request::Spare { engine: 7 });
+    rig.ask(1, Request::Spare { engine: 7, is_irreplaceable: false });
     assert_eq!(rig.stops(), [FIRST]);
 }
 
@@ -163,7 +172,7 @@ fn a_call_for_one_that_has_not_come_back_after_a_restart_is_refused() {
 #[test]
 fn one_that_nobody_wakes_is_ended() {
     let mut rig = Rig::new();
-    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
     rig.wait(DORMANCY_MAX);
     assert_eq!(rig.stops(), []);
     rig.wait(REAP_AFTER);

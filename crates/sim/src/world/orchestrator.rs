@@ -77,7 +77,7 @@ impl World<'_> {
             Order::Shun { engine } => self.shun(engine),
             Order::Arrived { .. } | Order::Unmet { .. } => {}
             Order::Quiesce { roots } => self.quiesce(roots),
-            Order::Dormancy(DormancyOrder::Spare { engine }) => drop(self.orchestrator.spared.insert(engine)),
+            Order::Dormancy(DormancyOrder::Spare { engine, .. }) => drop(self.orchestrator.spared.insert(engine)),
             Order::Dormancy(DormancyOrder::Wake { engine, runner }) => {
                 self.orchestrator.waking.insert(engine, runner);
                 self.review_desk();
