@@ -75,8 +75,12 @@ impl Rig {
     }
 
     fn fall_dormant(&mut self) {
+        self.report(false);
+    }
+
+    fn report(&mut self, is_irreplaceable: bool) {
         let sleeper = Sleeper { run: format!("run{VERSION}"), runner: FIRST.engine, machine: FIRST };
-        self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine);
+        self.scheduler.admit_dormant(self.now, sleeper, FIRST.engine, is_irreplaceable);
     }
 
     fn wakes(&mut self, session: u64) -> bool {
@@ -106,6 +110,29 @@ fn only_its_own_run_wakes_it_even_after_the_last_roots_engines_were_reaped() {
 }
 
 #[test]
+fn it_keeps_its_place_for_a_command_that_may_not_start_again() {
+    for is_irreplaceable in [false, true] {
+        let mut rig = Rig::new();
+        rig.scheduler.disconnect(rig.now, FIRST.session);
+        rig.report(is_irreplaceable);
+        rig.connect(2, "another");
+        rig.start(2, 1, Priority::Essential);
+        rig.wait(REAP_AFTER);
+        rig.connect(3, "run");
+        assert_eq!((rig.stops().is_empty(), rig.wakes(3)), (is_irreplaceable, is_irreplaceable));
+    }
+}
+
+#[test]
+fn it_keeps_its_place_on_its_roots_word_before_it_has_reported() {
+    let mut rig = Rig::new();
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: true });
+    rig.connect(2, "another");
+    rig.start(2, 1, Priority::Essential);
+    assert_eq!(rig.stops(), []);
+}
+
+#[test]
 fn it_outlasts_a_restart_and_a_posting_that_is_lost() {
     let mut rig = Rig::empty();
     rig.scheduler.report(rig.now, Report::Found { key: FIRST, needs: Needs::default() });
@@ -119,13 +146,13 @@ fn it_outlasts_a_restart_and_a_posting_that_is_lost() {
 #[test]
 fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken() {
     let mut rig = Rig::new();
-    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
     rig.connect(2, "another");
     rig.start(2, 1, Priority::Ahead);
     rig.ask(1, Request::Wake { engine: 7, runner: FIRST.engine });
     rig.start(2, 2, Priority::Wanted);
     assert_eq!(rig.stops(), []);
-    rig.ask(1, Request::Spare { engine: 7 });
+    rig.ask(1, Request::Spare { engine: 7, is_irreplaceable: false });
     assert_eq!(rig.stops(), [FIRST]);
 }
 
@@ -145,7 +172,7 @@ fn a_call_for_one_that_has_not_come_back_after_a_restart_is_refused() {
 #[test]
 fn one_that_nobody_wakes_is_ended() {
     let mut rig = Rig::new();
-    rig.ask(1, Request::Spare { engine: FIRST.engine });
+    rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
     rig.wait(DORMANCY_MAX);
     assert_eq!(rig.stops(), []);
     rig.wait(REAP_AFTER);
@@ -206,7 +233,7 @@ fn those_that_were_warm_stay_with_their_own_runs_after_a_restart() {
     rig.find(other);
     rig.fall_dormant();
     let sleeper = Sleeper { run: format!("another{VERSION}"), runner: FIRST.engine, machine: other };
-    rig.scheduler.admit_dormant(rig.now, sleeper, FIRST.engine);
+    rig.scheduler.admit_dormant(rig.now, sleeper, FIRST.engine, false);
     rig.connect(2, "another");
     rig.ask(2, Request::Close);
     rig.connect(3, "run");

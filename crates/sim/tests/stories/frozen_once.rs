@@ -30,9 +30,10 @@ fn draw_program(dice: &mut Dice) -> String {
         format!(r#"exec(["{name}", "prelude=40", "works_ms={time}"{option})"#)
     };
     let after = dice.one_of(["", "", ", after: [base]"]);
-    let item = match dice.range(0..=3) {
+    let item = match dice.range(0..=4) {
         0 => format!("({} {}) | {} on {place}", build(dice, "build{n}"), other(dice), deploy("{n}", after)),
         1 => format!("{{ {} | {} }} on {place}", build(dice, "build{n}"), deploy("{n}", after)),
+        2 => format!("{{ {} on {own} }} on {place}", deploy("{n}", after)),
         _ => format!("{} on {place}", deploy("{n}", after)),
     };
     let mut body = format!("let few = {})\n", draw_pool(dice));
@@ -63,10 +64,13 @@ fn deploys() -> impl Iterator<Item = String> {
     (0..DEPLOYS_MAX).map(|number| format!("deploy{number}"))
 }
 
+fn count_starts(run: &Scene<'_>) -> usize {
+    deploys().map(|it| run.starts(&it)).sum()
+}
+
 fn wait_until_quiet(run: &mut Scene<'_>) {
-    let starts = |run: &Scene<'_>| deploys().map(|it| run.starts(&it)).sum::<usize>();
     let mut before = None;
-    while before.replace(starts(run)) != Some(starts(run)) {
+    while before.replace(count_starts(run)) != Some(count_starts(run)) {
         run.wait_ms(QUIET_MS);
     }
 }
@@ -113,7 +117,12 @@ fn count_thaws(seed: u64) -> u64 {
         while run.outcomes().is_empty() {
             let running = Vec::from_iter(deploys().filter(|it| run.running(it) > 0));
             if !running.is_empty() && dice.percent(70) {
+                let starts = count_starts(run);
                 strike_above(run, &mut dice);
+                run.wait_ms(dice.one_of([0, 0, 7_000, 9_000]) + dice.range(0..=3_000));
+                if count_starts(run) == starts && run.has_root() && dice.percent(40) {
+                    strike_above(run, &mut dice);
+                }
                 if dice.percent(70) {
                     wait_until_quiet(run);
                 }
@@ -139,6 +148,40 @@ fn a_failure_that_comes_to_an_orphan_is_kept() {
             assert_eq!((outcome.exit_code, run.starts("deploy")), (Some(1), 1), "{outcome:?}");
         });
     }
+}
+
+#[test]
+fn one_is_thawed_at_whatever_moment_the_second_root_dies() {
+    let program = format!("{} on engine() | write(\"out\")", deploy("0", ""));
+    for micros in (0..12_000).step_by(250) {
+        story(&program).with_dormancy().tell_once(|run| {
+            run.keep_running("deploy0");
+            wait_until_quiet(run);
+            run.kill(run.root());
+            run.until(|run| run.count("commands matched") == 1);
+            let moment = run.now() + std::time::Duration::from_micros(micros);
+            run.until(|run| run.now() >= moment);
+            run.strike(Hazard::PowerLoss, run.root());
+            run.finish();
+            assert_no_root_failed(run, &format!("after {micros} µs"));
+        });
+    }
+}
+
+#[test]
+fn a_root_that_gets_no_engine_leaves_it_to_the_next() {
+    let program = format!("{} on engine() | xor(1) on engine() | write(\"out\")", deploy("0", ""));
+    let deadline = std::time::Duration::from_secs(4);
+    let story = story(&program).with_dormancy().with(move |it| it.weather.deadline = Some(deadline));
+    story.tell(|run| {
+        run.keep_running("deploy0");
+        wait_until_quiet(run);
+        run.set_capacity(0);
+        run.kill(run.root());
+        run.finish();
+        let statuses = Vec::from_iter(run.outcomes().iter().map(|it| it.status));
+        assert_eq!(statuses, [Status::NoEngine, Status::Succeeded]);
+    });
 }
 
 #[test]
