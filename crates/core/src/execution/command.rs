@@ -317,8 +317,9 @@ impl Execution {
         let has_input = run.piped.iter().any(|&input| run.feeds[input] != Feed::Ready);
         let is_ready = matches!(run.stage, Stage::AwaitingInput) && !run.is_paused(self.now);
         let is_once = self.nodes[id].step().contents.has(Contents::ONCE);
+        let is_too_late = is_once && self.placement.is_out_of_time();
         if is_ready
-            && !(is_once && self.placement.is_out_of_time())
+            && !is_too_late
             && !self.is_held(id)
             && !self.follows_unsaved_output(id)
             && (has_input || run.piped.is_empty() || self.is_live(id) || run.thawing.matched().is_some())
