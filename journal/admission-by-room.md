@@ -33,7 +33,7 @@ and restores. Neither has approvals, which the tests on real processes cover.
 | How long engines take to arrive | Dropped on paper. A slow wrapper or an unreachable root looks the same |
 | **How long 8 ms of work take** | Kept. It counts affinity, cgroups and neighbours, and is taken only when half an allowance of starts is spent |
 
-Starts never stop altogether, since what runs may be waiting for one. Such a wait takes no engine back, and is excused. Roots have the lower limit, so a backlog stays in the queue.
+Starts never stop altogether, since what runs may be waiting for one. Such a wait takes no engine back. It was excused from the deadline, [until that was undone](one-door.md). Roots have the lower limit, so a backlog stays in the queue.
 
 ## Figures
 
@@ -54,6 +54,5 @@ failures weren't counted. With 500 runs for 48 engines, parking hardly lowered t
 
 ## What is left
 
-- A run whose requests are refused, as when an autoscaled fleet has no host yet, keeps its root.
 - An `each` that has finished any item counts as unsettled, so a run between the stages of its items keeps its root.
 - `offshoot run` with its own orchestrator has no limit by processor time.

@@ -1,9 +1,8 @@
 # cancels-pass-concurrency
 
-Status: open
+Status: fixed
 Class: B
 Group: 17
-Summary: Cancelling runs that wait for approvals starts a root for each at once, to run its `finally`, whatever --concurrency says.
 
 - **Found by** a model.
 - **How it showed.** Cancelling runs that wait for approvals starts a root for each at once, to run its `finally`, whatever
@@ -11,6 +10,5 @@ Summary: Cancelling runs that wait for approvals starts a root for each at once,
 - **Likely cause.** `cancel` (crates/service/src/queue/rows.rs) makes such a run `running` without a place. That is meant for
   a run whose earlier root may still act, which a waiting one has not.
 - **Elsewhere.** `--team-concurrency`.
-- **Tried.** Nothing yet.
-- **A fix to try.** queue a cancelled waiting run, ahead of the others.
-- **Test.** `checks/open-bugs/tests/cancels-pass-concurrency`, which is expected to fail.
+- **Fix.** Such a run is queued, ahead of all others. So that long runs cannot hold it up, a quarter of a full limit may be running for that reason besides. The same goes for `--team-concurrency`. See [the design](../one-door.md).
+- **Test.** `checks/cases/cancels-pass-concurrency`.

@@ -1,9 +1,11 @@
 # double-resume-gives-500
 
-Status: open
+Status: fixed
 Class: C
 Group: 14
-Summary: Two requests to resume a run at once can give a 500, though the run has resumed.
 
 - **Found by** a model, on 0.5.0.
-- **Test.** None yet.
+- **How it showed.** Two requests to resume a run at once gave a 500, though the run had resumed.
+- **Cause.** Both wrote the note of what it had printed through one temporary file.
+- **Fix.** A service's requests to resume one run take turns.
+- **Test.** `a_run_may_be_resumed_many_times_at_once`.

@@ -1,9 +1,8 @@
 # hosted-root-outwaits-its-deadline
 
-Status: open
+Status: fixed
 Class: B
 Group: 17
-Summary: Replicas have --roots-on-hosts, and a run of 0.4.0 waits for an approval through an upgrade. The new host lacks that release. The approved run is `running` for ever, past its --deadline and with no reason, and a cancel never ends it.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** Hang: the run is `running` for ever with no reason, and a cancel never ends it either, so its group is blocked too
@@ -12,5 +11,5 @@ Summary: Replicas have --roots-on-hosts, and a run of 0.4.0 waits for an approva
 - **Showed:** 3 of 3
 - **In 0.4.0:** Not tried
 - **Cause:** `supervisor/on_host.rs:19-20`: `find_host` has no limit, and for `WindUp` it isn't given up at a cancel
-- **Fix to try:** Bound the wait by `--deadline`, or start that root on the replica, which has the release
-- **Test.** `checks/open-bugs/tests/hosted-root-outwaits-its-deadline`.
+- **Fix.** The wait for a host has the deadline, also for a root that only runs `finally`, and `waits_for` gives its reason. It holds for hosts that are full too.
+- **Test.** `checks/cases/hosted-root-outwaits-its-deadline`.

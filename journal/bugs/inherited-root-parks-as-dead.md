@@ -1,9 +1,8 @@
 # inherited-root-parks-as-dead
 
-Status: open
+Status: fixed
 Class: B
 Group: 17
-Summary: A replica is restarted while a run builds, which replaces no root. When that root later ends in order, to wait for an approval, it is taken for dead. That costs a resume, so with `--resumes 0` the run fails, although no root has died.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** Other promise: a root that parks in order is counted as dead. It costs a resume, and fails the run under `--resumes 0`
@@ -12,5 +11,5 @@ Summary: A replica is restarted while a run builds, which replaces no root. When
 - **Showed:** 3 of 3, and 6 times in two loads that killed no root
 - **In 0.4.0:** Not tried
 - **Cause:** A parked root writes no `endings/TERM` (`engine/src/root/live.rs`, last lines of `run`), and `custody/src/supervision/mod.rs:80` skips the folder's ending, so the heir sees `RootEnd::Silent`
-- **Fix to try:** Note a parking in the store too, and park the row from that
-- **Test.** `checks/open-bugs/tests/inherited-root-parks-as-dead`.
+- **Fix.** The heir reads the notice that the last root has posted anyway, and parks the row from that. It asks only if that root has withdrawn its address, so a take-over makes no more requests.
+- **Test.** `checks/cases/inherited-root-parks-as-dead`, and `check_death` in the simulator of replicas.

@@ -7,4 +7,5 @@ Summary: The `finally` of a parked run that was cancelled across a restart ran t
 
 - **Found by** a model, on 0.5.0.
 - **More** is in [promise-check-43ae9ee5](../promise-check-43ae9ee5.md).
+- **Tried.** A reading of the rules for each moment of such a restart found no way. One guess is left: a service without `--orchestrator` takes its engines with it, so a command of `finally` on one is tried again.
 - **Test.** None yet.

@@ -1,9 +1,8 @@
 # service-outage-fails-parked-run
 
-Status: open
+Status: fixed
 Class: B
 Group: 17
-Summary: A run waits for an engine without a root. The service is then down for a while, during which the fleet becomes idle. That counts toward the run's --deadline, so it ends as `no_engine` on an idle fleet, while runs that had kept their roots have carried on.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** Other promise: `no_engine` on an idle fleet
@@ -12,5 +11,5 @@ Summary: A run waits for an engine without a root. The service is then down for 
 - **Showed:** 3 of 3
 - **In 0.4.0:** No: it doesn't park
 - **Cause:** `queue/lines.rs:47` counts the outage, in which nobody reported the line, and `fleet/src/broker/parking.rs:10` then allows 2 s
-- **Fix to try:** Don't count time in which no line was reported, and let an engine that is starting arrive
-- **Test.** `checks/open-bugs/tests/service-outage-fails-parked-run`.
+- **Fix.** Replicas note each second that they look after the lines, and a gap beyond 5 s is added to every deadline. An engine that is granted to a root which came back at its deadline gets time to start.
+- **Test.** `an_outage_of_the_service_costs_no_deadline`, in `crates/service`, and `a_root_that_comes_back_at_the_deadline_ends_at_once_unless_there_is_room`, in `crates/fleet`.

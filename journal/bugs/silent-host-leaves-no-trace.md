@@ -1,10 +1,10 @@
 # silent-host-leaves-no-trace
 
-Status: open
+Status: fixed
 Class: C
 Group: 14
-Summary: A host whose agent is killed or frozen vanishes from Hosts, although a run's engines go on there.
 
 - **Found by** a model, on 0.5.0, with [`page-says-no-run-waits`](page-says-no-run-waits.md).
-- **Cause.** By reading, the list has only the hosts that the orchestrator is in touch with. No fix was tried.
-- **Test.** `checks/open-bugs/tests/silent-host-leaves-no-trace`, which is expected to fail.
+- **Cause.** By reading, the list has only the hosts that the orchestrator is in touch with.
+- **Fix.** The orchestrator remembers a host that went with engines on it. The service lists it as `silent` until it joins again, or no run has an engine there.
+- **Test.** `checks/cases/silent-host-leaves-no-trace`.

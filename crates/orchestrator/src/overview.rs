@@ -16,7 +16,7 @@ pub struct Overview {
 }
 
 /// A host, as an operator sees it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HostState {
     pub name: String,
     pub state: String,
@@ -44,6 +44,13 @@ pub struct Wait {
 }
 
 impl HostState {
+    pub(crate) const SILENT: &str = "silent";
+
+    /// Such a host offers nothing, and is shown only while runs have engines there.
+    pub(crate) fn is_silent(&self) -> bool {
+        self.state == Self::SILENT
+    }
+
     /// The machine of the local back end. It has no limit but the orchestrator's capacity.
     pub(crate) fn of_this_machine(capacity: Option<u32>, engines: u32) -> Self {
         let named = |engines: u32| ("engines".to_owned(), engines.into());

@@ -8,6 +8,7 @@ mod approved;
 mod by_id;
 mod closing;
 mod database_faults;
+mod door;
 mod downloads;
 mod endings;
 mod endless;

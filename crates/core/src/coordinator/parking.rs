@@ -132,8 +132,19 @@ impl Coordinator {
             is_whole && !report.holds_failure && report.parts.iter().all(|it| is_idle(it) || only_has_items(it))
         });
         let waits = awaits_engine || !unanswered.is_empty();
-        (waits && are_idle && self.is_in_main() && !self.is_unsure() && self.once.engines().is_empty())
-            .then(|| reports.into_iter().flat_map(|report| report.parts).collect())
+        (waits
+            && are_idle
+            && !self.may_need_used_again()
+            && self.is_in_main()
+            && !self.is_unsure()
+            && self.once.engines().is_empty())
+        .then(|| reports.into_iter().flat_map(|report| report.parts).collect())
+    }
+
+    /// A name for `--again` that one command has used can't be handed on, although it may cover others that have yet to start.
+    fn may_need_used_again(&self) -> bool {
+        self.unspent_again().len() < self.settings.again.len()
+            && (self.settings.is_state_a_copy || !self.once.unfinished.is_empty())
     }
 
     fn park(&mut self, shortfall: Option<Shortfall>) {

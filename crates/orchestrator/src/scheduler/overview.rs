@@ -47,7 +47,8 @@ impl<B: Backend> Scheduler<B> {
                 waits.extend(run.refusals.get(needs).map(wait));
             }
         }
-        Overview { hosts: hosts.into_iter().map(describe).collect(), waits }
+        let hosts = hosts.into_iter().map(describe).filter(|host| !(host.state.is_silent() && host.engines.is_empty()));
+        Overview { hosts: hosts.collect(), waits }
     }
 
     /// The back end's name for each engine that a run holds, with that run's id at its service.

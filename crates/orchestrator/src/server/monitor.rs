@@ -89,7 +89,7 @@ impl Site {
     }
 
     fn hosts(&self) -> Vec<HostState> {
-        self.hosts.iter().flat_map(Hosts::list).map(|(state, _)| state).collect()
+        self.hosts.iter().flat_map(Hosts::list).map(|(state, _)| state).filter(|state| !state.is_silent()).collect()
     }
 }
 

@@ -9,8 +9,11 @@ use crate::{Error, Result, ServeOptions};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
+use tokio::sync::Mutex;
 
 const KEY_BYTES_MAX: usize = 255;
+/// Requests to resume one run take turns, since each changes its files. A run's is chosen by the hash of its id.
+static RESUMING: [Mutex<()>; 256] = [const { Mutex::const_new(()) }; _];
 
 type Accepted = Result<(StatusCode, Json<Run>)>;
 
@@ -143,7 +146,12 @@ pub async fn cancel(
 pub async fn resume(State(app): Shared, Path(id): Path<String>, body: bytes::Bytes) -> Result<Json<Run>> {
     let given = if body.is_empty() { Ok(Resumption::default()) } else { serde_json::from_slice(&body) };
     let Resumption { again } = given.map_err(|error| Error::Invalid(error.to_string()))?;
-    let queue = app.runs.queue()?;
-    super::printed::note_resume(&app, &id).await?;
-    queue.resume(&id, again).await.map(Json)
+    // A task of its own, since the caller may hang up.
+    let task = tokio::spawn(async move {
+        let (queue, turn) = (app.runs.queue()?, blake3::hash(id.as_bytes()).as_bytes()[0]);
+        let _turn = RESUMING[usize::from(turn)].lock().await;
+        super::printed::note_resume(&app, &id).await?;
+        queue.resume(&id, again).await.map(Json)
+    });
+    task.await.map_err(Error::cannot("resume the run"))?
 }

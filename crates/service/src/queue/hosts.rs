@@ -30,7 +30,7 @@ pub struct HostList {
 #[derive(Serialize, ToSchema)]
 pub struct Host {
     pub name: String,
-    /// `ready`, `slow`, `failing` or `leaving`.
+    /// `ready`, `slow`, `failing` or `leaving`, or `silent` if it is out of touch while runs have engines there.
     pub state: String,
     pub version: String,
     pub tags: Vec<String>,

@@ -17,6 +17,14 @@ export function linkToReports(run, name) {
   return linkTo({ run, files: `commands.reports/${name}/`.split(/[\\:*?"<>|]/, 1)[0] });
 }
 
+/** The same for a name and for the one that it was saved under, which has a hash. @param {string} path */
+function searchable(path) {
+  return path
+    .toLowerCase()
+    .replace(/~[0-9a-f]{12,16}\b/g, "")
+    .replace(/[\\:*?"<>|]/g, "_");
+}
+
 export class FilesView {
   #rows = html("div", { class: "scroll files" });
   #note = html("span", { class: "faint" });
@@ -61,8 +69,8 @@ export class FilesView {
   }
 
   #draw() {
-    const text = here().files?.toLowerCase() ?? "";
-    const found = this.#files.filter(({ path }) => path.toLowerCase().includes(text));
+    const text = searchable(here().files ?? "");
+    const found = this.#files.filter(({ path }) => searchable(path).includes(text));
     const rows = found
       .slice(0, ROWS_MAX)
       .map(({ path, kind, bytes }) => [

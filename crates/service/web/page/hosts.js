@@ -18,7 +18,7 @@ const RUNS_SHOWN_MAX = 20;
 /** In the order in which they are shown. @type {Record<string, (amount: number) => string>} */
 const AMOUNTS = { engines: String, cpus: String, memory: size, disk: size, gpus: String, roots: String };
 /** @type {Record<string, string>} */
-const STATE_TONES = { ready: "good", slow: "wait", failing: "bad" };
+const STATE_TONES = { ready: "good", slow: "wait", failing: "bad", silent: "bad" };
 
 /** @param {HTMLElement} main @param {AbortSignal} signal */
 export async function showHosts(main, signal) {

@@ -25,6 +25,7 @@ const FREE_BYTES_FOR_FAILURES: u64 = 1 << 30;
 const FREE_BYTES_FOR_LARGE_FAILURES: u64 = 5 << 30;
 const SMALL_BYTES: u64 = 1 << 20;
 const NAME_BYTES_MAX: usize = 200;
+const EXTENSION_BYTES_MAX: usize = 8;
 
 const PART_LOST: &str = "a part of it was lost";
 
@@ -132,15 +133,20 @@ fn numbered(state: &Path) -> Vec<(u64, PathBuf)> {
     all
 }
 
-/// A relative path that any system takes, whatever the text. Texts that differ give paths that do.
+/// A relative path that any system takes, whatever the text. Texts that differ give paths that do, with the same extension.
 fn as_path(text: &str) -> PathBuf {
     let name = |name: &str| {
         let is_unfit = |letter: char| letter.is_control() || r#"\:*?"<>|"#.contains(letter);
         let fit = name[..name.floor_char_boundary(NAME_BYTES_MAX)].replace(is_unfit, "_");
-        match fit == name && !name.is_empty() && !name.ends_with(['.', ' ']) {
-            true => fit,
-            false => format!("{fit}~{:x}", crc_fast::crc64_nvme(name.as_bytes())),
+        if fit == name && !name.is_empty() && !name.ends_with(['.', ' ']) {
+            return fit;
         }
+        let is_extension = |end: &&str| {
+            (2..=EXTENSION_BYTES_MAX).contains(&end.len()) && end[1..].bytes().all(|it| it.is_ascii_alphanumeric())
+        };
+        let extension = name.rfind('.').map(|dot| &name[dot..]).filter(is_extension).unwrap_or_default();
+        let stem = fit.strip_suffix(extension).unwrap_or(&fit);
+        format!("{stem}~{:x}{extension}", crc_fast::crc64_nvme(name.as_bytes()))
     };
     text.split('/').map(name).collect()
 }
@@ -405,6 +411,13 @@ mod tests {
         let paths = ["/etc/x", "each[/../../]/sh", "..", "a\0", &"é".repeat(300)].map(as_path);
         assert!(paths.iter().all(|path| path.components().all(is_plain) && path.as_os_str().len() < 255));
         assert_eq!(as_path("tests[linux 1]/sh#2"), Path::new("tests[linux 1]/sh#2"));
+    }
+
+    #[test]
+    fn a_name_that_is_changed_keeps_its_extension() {
+        let paths = ["a::b.png", "a:?b.png", "a__b.png", &format!("{}.png", "é".repeat(300))].map(as_path);
+        assert!(paths.iter().all(|path| path.extension() == Some("png".as_ref()) && path.as_os_str().len() < 255));
+        assert_eq!(std::collections::BTreeSet::from_iter(&paths).len(), paths.len());
     }
 
     #[test]

@@ -17,7 +17,7 @@ use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -30,6 +30,7 @@ pub(crate) const HOST_SILENCE_MAX: Duration = Duration::from_secs(5);
 pub(crate) const GATHERING_TIME: Duration = Duration::from_secs(3);
 /// Kinds of host, which an autoscaler repeats.
 const OFFERS_REMEMBERED_MAX: usize = 1024;
+const SILENT_REMEMBERED_MAX: usize = 1024;
 /// A host that leaves more unread is disconnected.
 const ORDERS_QUEUED_MAX: usize = 65_536;
 
@@ -93,6 +94,8 @@ struct Table {
     grown_at: Duration,
     /// Whether hosts of new kinds are started on demand.
     autoscaled: bool,
+    /// Those that had engines when they were last heard from, and haven't come back.
+    silent: VecDeque<(HostState, Vec<Key>)>,
 }
 
 struct Host {
@@ -106,22 +109,48 @@ struct Host {
     orders: mpsc::Sender<ToHost>,
 }
 
-impl Hosts {
-    pub fn new(reports: Reports, autoscaled: bool) -> Self {
-        let (hosts, connections, locations, offers, grown_at) = Default::default();
-        let table =
-            Table { hosts, connections, locations, reports, born: Instant::now(), offers, grown_at, autoscaled };
-        Self(Arc::new(Mutex::new(table)))
-    }
-
-    /// Each with its engines.
-    pub fn list(&self) -> Vec<(HostState, Vec<Key>)> {
-        let table = self.0.lock().unwrap();
+impl Host {
+    fn describe(&self, state: &str) -> HostState {
         let named = |amounts, roots| {
             let names = ["engines", "cpus", "memory", "disk", "gpus"].map(String::from);
             names.into_iter().zip(amounts).chain([("roots".into(), roots)]).collect()
         };
-        let describe = |Host { machine, roots, leaving, version, releases, .. }: &Host| {
+        let Offer { name, tags, os, arch, amounts, .. } = self.machine.offer.clone();
+        HostState {
+            name,
+            state: state.into(),
+            version: self.version.clone(),
+            releases: self.releases.clone(),
+            tags,
+            os,
+            arch,
+            offered: named(amounts, self.roots.offer.places),
+            reserved: named(self.machine.used, self.roots.offer.places - self.roots.free()),
+        }
+    }
+}
+
+impl Hosts {
+    pub fn new(reports: Reports, autoscaled: bool) -> Self {
+        let (hosts, connections, locations, offers, grown_at, silent) = Default::default();
+        let table = Table {
+            hosts,
+            connections,
+            locations,
+            reports,
+            born: Instant::now(),
+            offers,
+            grown_at,
+            autoscaled,
+            silent,
+        };
+        Self(Arc::new(Mutex::new(table)))
+    }
+
+    /// Each with its engines, also those that have fallen silent.
+    pub fn list(&self) -> Vec<(HostState, Vec<Key>)> {
+        let table = self.0.lock().unwrap();
+        let describe = |host @ Host { machine, leaving, .. }: &Host| {
             let state = match machine.health.trust(table.born.elapsed()) {
                 _ if *leaving => "leaving",
                 _ if machine.health.is_troubled() => "failing",
@@ -129,21 +158,9 @@ impl Hosts {
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
-            let Offer { name, tags, os, arch, amounts, .. } = machine.offer.clone();
-            let state = HostState {
-                name,
-                state: state.into(),
-                version: version.clone(),
-                releases: releases.clone(),
-                tags,
-                os,
-                arch,
-                offered: named(amounts, roots.offer.places),
-                reserved: named(machine.used, roots.offer.places - roots.free()),
-            };
-            (state, machine.engines().collect())
+            (host.describe(state), machine.engines().collect())
         };
-        table.hosts.values().map(describe).collect()
+        table.hosts.values().map(describe).chain(table.silent.iter().cloned()).collect()
     }
 
     pub fn place_root(&self, RootRequest { version, is_isolated, prefers_steady, ticket }: RootRequest) -> RootReply {
@@ -201,6 +218,7 @@ impl Table {
         if let Some((&old, _)) = self.hosts.iter().find(|(_, host)| host.agent == join.agent) {
             self.remove(old);
         }
+        self.silent.retain(|(host, _)| host.name != join.offer.name);
         self.connections += 1;
         let kind = Offer { name: String::new(), ..join.offer.clone() };
         if !self.offers.contains(&kind) {
@@ -235,7 +253,12 @@ impl Table {
     fn remove(&mut self, id: u64) {
         let Some(host) = self.hosts.remove(&id) else { return };
         // An agent that has restarted may have joined again, with the same engines.
-        for key in host.machine.engines().filter(|key| self.locations.get(key) == Some(&id)).collect::<Vec<_>>() {
+        let engines = Vec::from_iter(host.machine.engines().filter(|key| self.locations.get(key) == Some(&id)));
+        if !engines.is_empty() {
+            self.silent.drain(..self.silent.len().saturating_sub(SILENT_REMEMBERED_MAX));
+            self.silent.push_back((host.describe(HostState::SILENT), engines.clone()));
+        }
+        for key in engines {
             self.locations.remove(&key);
             self.report(Report::Unaccounted { key, reason: format!("host {:?} went away", host.machine.offer.name) });
         }

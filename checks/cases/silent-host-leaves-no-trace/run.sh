@@ -1,7 +1,7 @@
 #!/bin/bash
 # A host whose agent is frozen vanishes from the list, while a run's engine goes on there.
 . "$(dirname "$0")/../lib.sh"
-. "$HERE/../views.sh"
+. "$HERE/views.sh"
 start() { echo "treatment main() { $1 }" > p.flow; submit p.flow --lease 120s; }
 (umask 077; mkdir keys; echo 0123456789abcdef0123456789abcdef > keys/token)
 bg "$OFFSHOOT" orchestrator --listen 127.0.0.1:7400 --token-file keys/token --warm 0 > orchestrator.log 2>&1; orchestrator=$LAST

@@ -1,0 +1,1 @@
+../../helpers/views.sh
