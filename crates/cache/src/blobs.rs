@@ -173,7 +173,7 @@ impl BlobStore {
         let etags: io::Result<Vec<_>> = (0..len.div_ceil(size))
             .map(|index| remote(upload.put_part(index as usize, [part(index)?.into()])))
             .collect();
-        let completed = etags.and_then(|etags| remote(upload.complete(&etags)));
+        let completed = etags.and_then(|etags| remote(upload.complete(&etags, || {})));
         completed.map(drop).inspect_err(|_| {
             _ = remote(async {
                 upload.abort().await;

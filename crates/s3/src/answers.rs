@@ -14,7 +14,7 @@ use offshoot_web::patience::{Setback, is_passing};
 /// These may come with a status that otherwise means a lasting refusal, or with 200. Some are the token service's.
 const PASSING_CODES: [&str; 16] = [
     "BadDigest",
-    "ConditionalRequestConflict",
+    CONFLICT,
     "IDPCommunicationError",
     "InternalError",
     "OperationAborted",
@@ -34,6 +34,8 @@ const PASSING_CODES: [&str; 16] = [
 const NO_REASON: &str = "it gives no reason";
 /// All that counts of the answer that begins an upload.
 pub const UPLOAD_ID: &str = "UploadId";
+const COMPLETION: &str = "CompleteMultipartUploadResult";
+pub const CONFLICT: &str = "ConditionalRequestConflict";
 pub const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// Why one try has no answer to give.
@@ -119,7 +121,9 @@ pub fn judge(request: &Parts, answer: Response<Bytes>) -> Result<Response<Bytes>
         && is_signed(request)
         && request.method != Method::HEAD
         && !code.is_some_and(|code| code.starts_with("NoSuch"));
-    if is_passing(head.status) || is_unproved || code.is_some_and(|code| PASSING_CODES.contains(&code)) {
+    // Such an upload must be begun again.
+    let is_spoilt = code == Some(CONFLICT) && expected == Some(COMPLETION);
+    if is_passing(head.status) || is_unproved || code.is_some_and(|code| PASSING_CODES.contains(&code)) && !is_spoilt {
         // A gateway's 503 has no code, and may follow a request that it has passed on.
         let is_declined = head.status == StatusCode::TOO_MANY_REQUESTS
             || head.status == StatusCode::SERVICE_UNAVAILABLE && code.is_some();
@@ -153,7 +157,7 @@ pub fn expected_document(request: &Parts) -> Option<&'static str> {
     match request.method {
         Method::GET if has("list-type") => Some("ListBucketResult"),
         Method::POST if has("uploads") => Some(UPLOAD_ID),
-        Method::POST if has("uploadId") => Some("CompleteMultipartUploadResult"),
+        Method::POST if has("uploadId") => Some(COMPLETION),
         Method::PUT if is_copy && has("uploadId") => Some("CopyPartResult"),
         Method::PUT if is_copy => Some("CopyObjectResult"),
         _ => None,

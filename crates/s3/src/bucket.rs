@@ -41,7 +41,7 @@ pub enum Server {
 
 impl Server {
     /// `None` for one that is known to take any key.
-    fn named(name: &[u8], endpoint: &str) -> Option<Self> {
+    pub(crate) fn named(name: &[u8], endpoint: &str) -> Option<Self> {
         let is = |known: &str| name.starts_with(known.as_bytes());
         let is_flat =
             ["AmazonS3", "UploadServer", "Ceph"].into_iter().any(is) || endpoint.ends_with(".r2.cloudflarestorage.com");

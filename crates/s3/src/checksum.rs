@@ -1,10 +1,11 @@
 //! What a store says of an object's whole content, and the comparison of bytes with that.
 
+use crate::bucket::Server;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
-use http::header::{CONTENT_LENGTH, ETAG};
+use http::header::{CONTENT_LENGTH, ETAG, SERVER};
 use md5::digest::common::hazmat::SerializableState;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use sha2::Sha256;
 pub(crate) const CHECKSUM_MODE: (&str, &str) = ("x-amz-checksum-mode", "ENABLED");
 /// A larger object of one part may be a copy of a piece, whose ETag not every store makes from its bytes.
 const ONE_PART_BYTES_MAX: u64 = (5 << 20) - 1;
+/// Offshoot's own objects have it, and none of that size is such a copy.
+const STAMP: &str = "x-amz-meta-offshoot-upload";
 /// The cheapest come first.
 const HEADERS: [(&str, Algorithm); 5] = [
     ("x-amz-checksum-crc64nvme", Algorithm::Crc64Nvme),
@@ -41,6 +44,10 @@ enum Algorithm {
     /// The ETag of a multipart upload of one part.
     Md5OfMd5,
 }
+
+/// Among the extensions of an answer whose content has its checksum.
+#[derive(Clone)]
+pub(crate) struct Compared;
 
 /// Takes all of an object's bytes, in order.
 pub struct Comparison {
@@ -84,8 +91,11 @@ impl Checksum {
         }
         let etag = headers.get(ETAG)?.to_str().ok()?.trim_matches('"');
         let len = headers.get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse::<u64>().ok());
+        let server = Server::named(headers.get(SERVER).map_or(&[], |name| name.as_bytes()), "");
+        let is_from_bytes = len <= Some(ONE_PART_BYTES_MAX)
+            && (headers.contains_key(STAMP) || !server.is_some_and(|server| server.may_be(Server::SeaweedFS)));
         let (hex, algorithm) = match etag.strip_suffix("-1") {
-            Some(hex) if encryption.is_none() && len <= Some(ONE_PART_BYTES_MAX) => (hex, Algorithm::Md5OfMd5),
+            Some(hex) if encryption.is_none() && is_from_bytes => (hex, Algorithm::Md5OfMd5),
             _ => (etag, Algorithm::Md5),
         };
         let value = u128::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 32)?;
@@ -199,10 +209,10 @@ mod tests {
             ("etag", "241d8a27c836427bd7f04461b60e7359-1"),
         ] {
             for (end, is_sound) in [("world", true), ("wurld", false)] {
-                let mut comparison = stated(&[header]).unwrap().compare();
+                let mut comparison = stated(&[header, (STAMP, "1")]).unwrap().compare();
                 ["hello ", end].iter().for_each(|data| comparison.add(data.as_bytes()));
                 assert_eq!(comparison.finish().is_ok(), is_sound, "{header:?}");
-                let mut first = stated(&[header]).unwrap().compare();
+                let mut first = stated(&[header, ("server", "MinIO")]).unwrap().compare();
                 first.add(b"hello ");
                 let mut carried_on = first.save().restore().unwrap();
                 carried_on.add(end.as_bytes());
@@ -215,7 +225,8 @@ mod tests {
     fn what_is_not_of_the_whole_content_is_no_checksum() {
         for headers in [
             &[("etag", "241d8a27c836427bd7f04461b60e7359-2")][..],
-            &[("etag", "241d8a27c836427bd7f04461b60e7359-1"), ("content-length", "5242880")],
+            &[("etag", "241d8a27c836427bd7f04461b60e7359-1"), ("content-length", "5242880"), (STAMP, "1")],
+            &[("etag", "241d8a27c836427bd7f04461b60e7359-1"), ("server", "SeaweedFS")],
             &[("etag", "1")],
             &[MD5, ("x-amz-server-side-encryption", "aws:kms")],
             &[MD5, ("x-amz-server-side-encryption-customer-algorithm", "AES256")],

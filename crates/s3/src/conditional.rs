@@ -2,11 +2,11 @@
 //!
 //! One that gives false, or nothing, may yet have taken effect, if its first answer was lost.
 
-use crate::answers::element;
+use crate::answers::CONFLICT;
 use crate::bucket::Request;
 use crate::error::{ErrorKind, Result};
 use crate::object::{Head, Object};
-use crate::upload::Upload;
+use crate::upload::{Upload, etag_in};
 use bytes::Bytes;
 use futures::stream;
 use http::header::{IF_MATCH, IF_NONE_MATCH};
@@ -27,7 +27,7 @@ impl Object {
     fn was_unchanged(&self, verb: &str, answer: Result<Response<Bytes>>) -> Result<bool> {
         match answer {
             Ok(_) => Ok(true),
-            Err(error) if error.kind == ErrorKind::Changed => Ok(false),
+            Err(error) if error.kind == ErrorKind::Changed || error.has_code(CONFLICT) => Ok(false),
             Err(error) if error.kind == ErrorKind::Missing && !error.has_code("NoSuchBucket") => Ok(false),
             Err(error) => Err(self.cant(verb, error)),
         }
@@ -38,14 +38,9 @@ impl Upload {
     /// Completes an upload of one part, which has this ETag. `old` is `None` if there was no such object. Gives the
     /// object's ETag, which is empty if the store names none.
     pub async fn replace(&self, old: Option<&Head>, etag: &str) -> Result<Option<String>> {
-        let part = format!("<Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part>", quick_xml::escape::escape(etag));
-        let body = Bytes::from(format!("<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"));
-        let (object, query) = (&self.object, &[("uploadId", &*self.id)]);
-        let request = Request { method: Method::POST, key: object.key(), query, headers: condition(old) };
-        let answer = object.bucket.send_with(request, body.len() as u64, || stream::iter([Ok(body.clone())])).await;
-        let text = answer.as_ref().map(|it| String::from_utf8_lossy(it.body()).into_owned()).unwrap_or_default();
-        let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
-        Ok(object.was_unchanged("write", answer)?.then(|| etag.unwrap_or_default().into()))
+        let answer = self.ask_to_complete(&[etag.into()], condition(old), || {}).await;
+        let etag = answer.as_ref().ok().and_then(etag_in);
+        Ok(self.object.was_unchanged("write", answer)?.then(|| etag.unwrap_or_default()))
     }
 }
 

@@ -7,7 +7,7 @@
 //! with the store's checksum.
 
 use crate::answers::{Trouble, UPLOAD_ID, expected_document, judge, refusal};
-use crate::checksum::{CHECKSUM_MODE, Checksum, etag_mismatch};
+use crate::checksum::{CHECKSUM_MODE, Checksum, Compared, etag_mismatch};
 use crate::error::{Error, explain};
 use crate::settings::Settings;
 use crate::signer::{Signer, is_signed};
@@ -82,9 +82,9 @@ where
             if let Err(Trouble::Passing(_) | Trouble::Silence) = outcome {
                 note_doubt();
             }
-            let answer = outcome?;
+            let mut answer = outcome?;
             if is_whole_object(request, &answer) && answer.status() == StatusCode::PARTIAL_CONTENT {
-                compare_with_head(request, signer, &answer, silence).await?;
+                compare_with_head(request, signer, &mut answer, silence).await?;
             }
             Ok(answer)
         }
@@ -131,9 +131,9 @@ async fn try_once(
             return Err(Trouble::Lasting(format!("the answer is over {} MiB", DOCUMENT_BYTES_MAX >> 20)));
         }
     }
-    let answer = judge(request, Response::from(answer).map(|_| content.into()))?;
+    let mut answer = judge(request, Response::from(answer).map(|_| content.into()))?;
     if answer.status().is_success() && compares_checksums() {
-        compare_checksums(request, &answer)?;
+        compare_checksums(request, &mut answer)?;
     }
     Ok(answer)
 }
@@ -142,19 +142,20 @@ fn compares_checksums() -> bool {
     Settings::get().is_ok_and(|settings| settings.compares_checksums)
 }
 
-fn compare_checksums(request: &Parts, answer: &Response<Bytes>) -> Result<(), Trouble> {
+fn compare_checksums(request: &Parts, answer: &mut Response<Bytes>) -> Result<(), Trouble> {
     let headers = answer.headers();
     if let (&Method::PUT, Some(sent)) = (&request.method, request.headers.get(CONTENT_MD5))
         && Checksum::in_etag(headers).is_some_and(|stored| stored.contradicts(sent.as_bytes()))
     {
         return Err(Trouble::Lasting(etag_mismatch("what the store has got")));
     }
-    compare(Checksum::of(headers).filter(|_| is_whole_object(request, answer)), answer.body())
+    compare(Checksum::of(headers).filter(|_| is_whole_object(request, answer)), answer)
 }
 
-fn compare(checksum: Option<Checksum>, content: &[u8]) -> Result<(), Trouble> {
+fn compare(checksum: Option<Checksum>, answer: &mut Response<Bytes>) -> Result<(), Trouble> {
     let Some(mut comparison) = checksum.map(Checksum::compare) else { return Ok(()) };
-    comparison.add(content);
+    comparison.add(answer.body());
+    answer.extensions_mut().insert(Compared);
     comparison.finish().map_err(Trouble::Passing)
 }
 
@@ -170,7 +171,7 @@ fn is_whole_object(request: &Parts, answer: &Response<Bytes>) -> bool {
 async fn compare_with_head(
     request: &Parts,
     signer: &Signer,
-    answer: &Response<Bytes>,
+    answer: &mut Response<Bytes>,
     silence: Duration,
 ) -> Result<(), Trouble> {
     if Checksum::of(answer.headers()).is_some() || !compares_checksums() {
@@ -183,7 +184,7 @@ async fn compare_with_head(
     let head = try_once(&signed, 0, stream::empty(), silence).await?;
     let etag = |it: &Response<Bytes>| Some(it.headers().get(ETAG)?.to_str().ok()?.trim_matches('"').to_owned());
     let is_same = head.status().is_success() && etag(&head) == etag(answer);
-    compare(Checksum::of(head.headers()).filter(|_| is_same), answer.body())
+    compare(Checksum::of(head.headers()).filter(|_| is_same), answer)
 }
 
 /// When a request last moved.

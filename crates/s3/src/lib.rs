@@ -7,6 +7,7 @@ mod answers;
 mod bucket;
 mod checksum;
 mod conditional;
+mod confirming;
 mod error;
 mod exchange;
 pub mod limits;

@@ -1,7 +1,7 @@
 //! One object, or a prefix that stands for a folder.
 
 use crate::bucket::{Bucket, Request, Server};
-use crate::checksum::{CHECKSUM_MODE, Checksum};
+use crate::checksum::{CHECKSUM_MODE, Checksum, Compared};
 use crate::error::{Error, ErrorKind, Result, unless};
 use crate::limits::REQUESTS_MAX;
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub struct Head {
     pub is_versioned: bool,
     /// Some servers answer for the marker of a folder under the name without its `/`.
     pub is_folder: bool,
+    /// Whether the content that came with it has been compared with the store's checksum.
+    pub is_compared: bool,
     pub metadata: Metadata,
 }
 
@@ -288,7 +290,8 @@ impl Head {
             answer.attributes.get(&Attribute::ContentType).is_some_and(|kind| kind.starts_with(FOLDER_TYPE));
         let (etag, len, modified_s) =
             (real_etag(answer.meta.e_tag.clone()), answer.meta.size, answer.meta.last_modified.timestamp());
-        Self { etag, len, modified_s, is_versioned, is_folder, metadata: metadata.collect() }
+        let is_compared = answer.extensions.get::<Compared>().is_some();
+        Self { etag, len, modified_s, is_versioned, is_folder, is_compared, metadata: metadata.collect() }
     }
 }
 

@@ -7,11 +7,12 @@ use crate::limits::REQUESTS_MAX;
 use crate::object::{Head, Metadata, Object, real_etag};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::Method;
 use http::header::{ETAG, SERVER};
-use object_store::multipart::{MultipartStore, PartId};
+use http::{Method, Response};
+use object_store::multipart::MultipartStore;
 use object_store::{Attribute, Attributes, ObjectStore, PutPayload};
 use offshoot_web::patience::{FIRST_SILENCE_MAX, SILENCES_MAX, is_ending};
+use quick_xml::escape::{partial_escape, unescape};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -157,7 +158,7 @@ impl Object {
         };
         let parts = stream::iter(0..head.len.div_ceil(COPY_BYTES_MAX)).map(part).buffered(REQUESTS_MAX);
         match parts.try_collect::<Vec<_>>().await {
-            Ok(etags) => upload.complete(&etags).await.map(drop),
+            Ok(etags) => upload.complete(&etags, || {}).await.map(drop),
             Err(error) => {
                 upload.clone().abort().await;
                 Err(error)
@@ -200,12 +201,7 @@ impl Upload {
         let query = &[("partNumber", &*(index + 1).to_string()), ("uploadId", &self.id)];
         let answer =
             self.object.bucket.send(Request { method: Method::PUT, key: self.object.key(), query, headers }).await;
-        let etag = answer.and_then(|answer| {
-            let text = String::from_utf8_lossy(answer.body());
-            let etag = element(&text, "ETag").and_then(|etag| quick_xml::escape::unescape(etag).ok());
-            etag.map(String::from).ok_or_else(no_etag)
-        });
-        etag.map_err(|error| from.cant("copy", error))
+        answer.and_then(|answer| etag_in(&answer).ok_or_else(no_etag)).map_err(|error| from.cant("copy", error))
     }
 
     /// Whether the store says that it no longer has all `parts` of it, as after a completion too. In doubt it doesn't,
@@ -237,39 +233,54 @@ impl Upload {
         }
     }
 
-    /// Gives the object's ETag.
+    /// Gives the object's ETag. `note_doubt` is called after each failed try that may yet take effect.
     ///
     /// Of two tries at one part, the store may keep the one whose answer was lost. It has the same bytes, but under
     /// SSE-KMS another ETag.
-    pub async fn complete(&self, etags: &[String]) -> Result<Option<String>> {
-        let completed = self.complete_with(etags).await;
+    pub async fn complete(&self, etags: &[String], note_doubt: impl Fn()) -> Result<Option<String>> {
+        let completed = self.complete_with(etags, &note_doubt).await;
         if completed.as_ref().is_err_and(|error| error.has_code("InvalidPart"))
             && let Ok(listed) = self.list_parts(etags.len()).await.map(|listed| Vec::from_iter(listed.into_values()))
             && listed.len() == etags.len()
             && listed != etags
         {
-            return self.complete_with(&listed).await;
+            return self.complete_with(&listed, note_doubt).await;
         }
         completed
     }
 
     /// The same for one with no parts, which no store completes. The object is put, unless the upload has been aborted.
-    pub async fn complete_empty(&self, metadata: &Metadata) -> Result<Option<String>> {
+    pub async fn complete_empty(&self, metadata: &Metadata, note_doubt: impl Fn()) -> Result<Option<String>> {
         let (object, lost) =
             (&self.object, Error { kind: ErrorKind::Missing, code: Some("NoSuchUpload".into()), ..Error::other("") });
         if self.is_lost(0).await {
             return Err(object.cant("write", lost));
         }
         let put = object.bucket.client.put_opts(&object.key, PutPayload::new(), object.attributes(metadata).into());
-        let etag = put.await.map_err(|error| object.cant("write", error))?.e_tag;
+        let etag = put.await.inspect_err(|_| note_doubt()).map_err(|error| object.cant("write", error))?.e_tag;
         self.clone().abort().await;
         Ok(real_etag(etag))
     }
 
-    async fn complete_with(&self, etags: &[String]) -> Result<Option<String>> {
-        let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
-        let completed = self.object.bucket.client.complete_multipart(&self.object.key, &self.id, parts).await;
-        completed.map(|object| real_etag(object.e_tag)).map_err(|error| self.object.cant("write", error))
+    async fn complete_with(&self, etags: &[String], note_doubt: impl Fn()) -> Result<Option<String>> {
+        let answer = self.ask_to_complete(etags, Vec::new(), note_doubt).await;
+        answer.map(|answer| real_etag(etag_in(&answer))).map_err(|error| self.object.cant("write", error))
+    }
+
+    pub(crate) async fn ask_to_complete(
+        &self,
+        etags: &[String],
+        headers: Vec<(String, String)>,
+        note_doubt: impl Fn(),
+    ) -> Result<Response<Bytes>> {
+        let part = |(number, etag): (u32, &String)| {
+            format!("<Part><PartNumber>{number}</PartNumber><ETag>{}</ETag></Part>", partial_escape(etag))
+        };
+        let parts = String::from_iter((1..).zip(etags).map(part));
+        let body = Bytes::from(format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>"));
+        let (object, query) = (&self.object, &[("uploadId", &*self.id)]);
+        let request = Request { method: Method::POST, key: object.key(), query, headers };
+        object.bucket.send_noting_doubt(request, body.len() as u64, || stream::iter([Ok(body.clone())]), note_doubt).await
     }
 
     /// Follows a completion that didn't find the upload. An earlier try may have taken it, and still be at work, so this
@@ -292,6 +303,10 @@ impl Upload {
     pub async fn abort(self) {
         _ = self.object.bucket.client.abort_multipart(&self.object.key, &self.id).await;
     }
+}
+
+pub(crate) fn etag_in(document: &Response<Bytes>) -> Option<String> {
+    Some(unescape(element(&String::from_utf8_lossy(document.body()), "ETag")?).ok()?.into())
 }
 
 fn no_etag() -> Error {

@@ -1,6 +1,8 @@
 //! Acknowledgement: check and sync, journal, publish.
 
 use crate::placing::Route;
+use crate::remote::completion::Completion;
+use crate::remote::doubts::Doubts;
 use crate::root::SinkRoot;
 use crate::sink::{SharedSink, Sinks};
 use offshoot_state::encoding::decode;
@@ -146,8 +148,9 @@ fn publish(root: &SinkRoot, batch: Vec<Due>) -> Result<()> {
 pub fn revoke_if_lost(root: &SinkRoot, summary: &mut Summary, last_acks: &[Arc<SinkState>]) -> Result<()> {
     let unfinished = || summary.sinks.values().filter(|sink| !sink.is_published());
     let mut lost = None;
-    for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
-        let completion = crate::remote::completion::Completion::new(&sink.acknowledged)?;
+    let uploading = || unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads);
+    for sink in uploading() {
+        let completion = Completion::new(&sink.acknowledged)?;
         match completion.check_unfinished(root, &sink.published, &sink.acknowledged, LAST_COMPLETION_WAIT) {
             Err(Fault::StaleState) => lost = Some(sink.acknowledged.name()),
             checked => checked?,
@@ -162,12 +165,14 @@ pub fn revoke_if_lost(root: &SinkRoot, summary: &mut Summary, last_acks: &[Arc<S
             "can't write `{name}`: its staged upload has expired or been aborted. Start a new run"
         ));
     }
-    for sink in unfinished().filter(|sink| sink.acknowledged.kind == Kind::Uploads) {
-        crate::remote::completion::Completion::new(&sink.acknowledged)?.note_stranded(
-            root,
-            &sink.published,
-            &sink.acknowledged,
-        )?;
+    let mut doubts = Doubts::default();
+    for sink in uploading() {
+        Completion::new(&sink.acknowledged)?.add_doubts(root, &sink.published, &sink.acknowledged, &mut doubts)?;
+    }
+    // The commit stands meanwhile, so an object that is only late finds all as it was.
+    doubts.check(root)?;
+    for sink in uploading() {
+        Completion::new(&sink.acknowledged)?.note_stranded(root, &sink.published, &sink.acknowledged)?;
     }
     root.journal.append(&Entry::Revoked)?;
     summary.apply(&Entry::Revoked);

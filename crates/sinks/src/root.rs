@@ -33,6 +33,8 @@ pub struct SinkRoot {
     /// How the paths of the program's sources start, as far as that is known.
     pub source_starts: OnceLock<Vec<Vec<u8>>>,
     pub stdout: Arc<Printer>,
+    /// What `resume` was given as `--again`.
+    pub again: Vec<String>,
 }
 
 impl SinkRoot {
@@ -48,6 +50,7 @@ impl SinkRoot {
             roll_call: RollCall::default(),
             source_starts: OnceLock::new(),
             stdout: Arc::default(),
+            again: Vec::new(),
             root,
         }
     }

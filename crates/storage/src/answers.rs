@@ -98,6 +98,9 @@ pub(crate) fn reply(store: &Arc<Store>, question: Question) -> Result<Vec<u8>> {
         Question::Acknowledged(state) => {
             Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().acknowledged().files())
         }
+        Question::IsNeedless(state, staged) => {
+            offshoot_sinks::remote::completion::is_needless(root, &state, &staged)?.into()
+        }
         Question::HasLost(state) => offshoot_sinks::remote::upload::has_lost(&store.for_any(), &state)?.into(),
         Question::Published(state) => {
             Sinks::find(root, &state.first())?.map_or(u64::MAX, |sink| sink.lock().published_files())

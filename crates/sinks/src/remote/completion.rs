@@ -1,12 +1,14 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
+use super::doubts::{Asked, Doubts, vanishing};
 use super::{keeping, roll_call, stragglers, unlisted};
 use crate::Publisher;
 use crate::repeats::Repeats;
 use crate::root::SinkRoot;
+use crate::sink::Sinks;
 use futures::{StreamExt, TryStreamExt, stream};
 use offshoot_s3::limits::REQUESTS_MAX;
-use offshoot_s3::{ErrorKind, Head, Object, Server, Upload};
+use offshoot_s3::{ErrorKind, Head, Object, Upload};
 use offshoot_state::encoding::key_of;
 use offshoot_state::error::{Result, diverged, fail};
 use offshoot_state::footprint::{Paths, replaced};
@@ -35,11 +37,13 @@ const SINKS_AT_ONCE_MAX: usize = 32;
 
 pub struct Completion {
     target: Object,
+    /// Whether this root has made the commit under way.
+    is_own: bool,
 }
 
 impl Completion {
     pub fn new(state: &SinkState) -> Result<Self> {
-        Ok(Self { target: Object::parse(&state.path)? })
+        Ok(Self { target: Object::parse(&state.path)?, is_own: false })
     }
 
     /// Works on many at once, and then gives their batch to `after`. The uploads of repeats are left to the sweep.
@@ -89,7 +93,8 @@ impl Completion {
         let check = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
             // In this order, since the last root's completion may still be at work.
-            let (is_lost, object) = (upload.is_lost(staged.etags().len()).await, &upload.object);
+            let is_lost = upload.is_lost(staged.etags().len()).await || is_noted(root, vanishing(staged))?;
+            let object = &upload.object;
             match object.head().await? {
                 Some(head) if is_published(root, object, &head, staged).await? => note_completed(root, staged)?,
                 Some(head) if is_of_a_rival(&head, staged)? => {
@@ -110,26 +115,33 @@ impl Completion {
         if is_whole.into_inner() { Ok(()) } else { Err(Fault::StaleState) }
     }
 
-    /// Follows `check_unfinished`, for a commit that is to be revoked. What has appeared of it must be given again. So
-    /// must an upload that has vanished, since a reader may have taken its object, unless the store is known to drop them.
+    /// Follows `check_unfinished`.
+    pub fn add_doubts(&self, root: &SinkRoot, from: &SinkState, to: &SinkState, doubts: &mut Doubts) -> Result<()> {
+        self.visit(root, (from, to), |staged, name| doubts.add_if_any(root, staged, name))
+    }
+
+    /// Follows that, for a commit that is to be revoked. What has appeared of it must be given again.
     pub fn note_stranded(&self, root: &SinkRoot, from: &SinkState, to: &SinkState) -> Result<()> {
-        let strand = |staged: &Staged| {
-            let Some(upload) = staged.upload(&self.target)? else { return Ok(()) };
-            let name = upload.object.to_string();
-            if was_completed(root, staged)? {
-                note(root, showing(&name))?;
-            } else if !is_noted(root, vanishing(staged))? || is_noted(root, dropping())? {
+        self.visit(root, (from, to), |staged, name| {
+            if !was_completed(root, staged)? {
                 return Ok(());
             }
+            note(root, showing(&name))?;
             root.identities.lock().first_seen(&root.journal, stranding(&name), key_of(&staged.content))?;
             Fact::Stranded(name).note_once(root)
-        };
-        to.uploads.visit(
-            |place| batch::read(root, &place),
-            &self.target,
-            from.files(),
-            |batch| batch.iter().try_for_each(strand),
-        )
+        })
+    }
+
+    /// Gives `work` each upload of a commit, with its object's URL.
+    fn visit(
+        &self,
+        root: &SinkRoot,
+        (from, to): (&SinkState, &SinkState),
+        mut work: impl FnMut(&Staged, String) -> Result<()>,
+    ) -> Result<()> {
+        let mut work = |it: &Staged| it.upload(&self.target)?.map_or(Ok(()), |upload| work(it, upload.object.to_string()));
+        let read = |place| batch::read(root, &place);
+        to.uploads.visit(read, &self.target, from.files(), |batch| batch.iter().try_for_each(&mut work))
     }
 
     fn explain(&self, fault: Fault) -> Result<()> {
@@ -168,6 +180,7 @@ impl Publisher for Completion {
     }
 
     fn prepare(&mut self, root: &SinkRoot, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        self.is_own = true;
         let claimed = Mutex::new(Table::new(&root.folder.path));
         let prepare = async |staged: &Staged| {
             let Some(upload) = staged.upload(&self.target)? else {
@@ -193,8 +206,9 @@ impl Publisher for Completion {
     }
 
     fn publish(&mut self, root: &SinkRoot, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
+        let (asked, is_own) = (Asked::default(), std::mem::take(&mut self.is_own));
         let publish = async |staged: &Staged| match staged.upload(&self.target)? {
-            Some(upload) => publish_once(root, staged, upload).await.map(|()| root.leftovers.note_published()),
+            Some(upload) => publish_once(root, &asked, staged, upload).await.map(|()| root.leftovers.note_published()),
             None => Ok(self.target.with_key(&staged.key)?.mark_folder(&staged.metadata()).await?),
         };
         let note_written = |batch: &[Staged]| {
@@ -210,7 +224,13 @@ impl Publisher for Completion {
             }
             if written.is_empty() { Ok(()) } else { Fact::Written(written).note(root) }
         };
-        self.for_each(root, (from, to), publish, note_written).or_else(|fault| self.explain(fault))
+        let published = self.for_each(root, (from, to), publish, note_written);
+        if published.is_err() && is_own {
+            // Without these notes, a later root only has more to ask.
+            let noted = self.visit(root, (from, to), |staged, _| asked.note_if_withheld(root, staged));
+            _ = noted.and_then(|()| root.journal.sync());
+        }
+        published.or_else(|fault| self.explain(fault))
     }
 
     fn tidy(&mut self, _from: &SinkState, _to: &SinkState) {}
@@ -218,11 +238,11 @@ impl Publisher for Completion {
     fn discard(&mut self, _root: &SinkRoot) {}
 }
 
-fn note(root: &SinkRoot, fact: u64) -> Result<()> {
+pub(super) fn note(root: &SinkRoot, fact: u64) -> Result<()> {
     root.identities.lock().first_seen(&root.journal, fact, 0).map(drop)
 }
 
-fn is_noted(root: &SinkRoot, fact: u64) -> Result<bool> {
+pub(super) fn is_noted(root: &SinkRoot, fact: u64) -> Result<bool> {
     root.identities.lock().is_known(fact)
 }
 
@@ -241,23 +261,30 @@ fn saving(sink: &SinkState, staged: &Staged) -> u64 {
     key_of(&("saved", sink.id, &staged.key, staged.content))
 }
 
+/// It waits for a commit that is under way.
+pub fn is_needless(root: &SinkRoot, sink: &SinkState, staged: &Staged) -> Result<bool> {
+    let acknowledged = Sinks::find(root, &sink.first())?.map_or(u64::MAX, |sink| sink.lock().acknowledged().files());
+    Ok(staged.index < acknowledged || is_noted(root, saving(sink, staged))?)
+}
+
 fn owner(sink: &SinkState, staged: &Staged) -> u64 {
     key_of(&(sink.id, staged.index))
 }
 
 /// An object that has appeared may be taken away at once, and only the journal can then tell it from a lost upload.
-async fn publish_once(root: &SinkRoot, staged: &Staged, upload: Upload) -> Result<()> {
+async fn publish_once(root: &SinkRoot, asked: &Asked, staged: &Staged, upload: Upload) -> Result<()> {
     let (object, name) = (upload.object.clone(), upload.object.to_string());
     if is_stranded(root, &upload.object, staged)? {
         upload.abort().await;
     } else if !was_completed(root, staged)? {
-        publish_upload(root, staged, upload).await?;
+        publish_upload(root, asked, staged, upload).await?;
     }
     if is_noted(root, stranding(&name))? {
         note(root, replaying(&name))?;
     }
     offshoot_state::remote::endpoints::note(root, &object)?;
     note_completed(root, staged)?;
+    asked.end(staged);
     let journal = root.journal.clone();
     tokio::task::spawn_blocking(move || journal.sync()).await.or_else(|error| fail(error.to_string()))?
 }
@@ -266,7 +293,7 @@ fn completing(staged: &Staged) -> u64 {
     key_of(&("completed", &staged.stamp))
 }
 
-fn was_completed(root: &SinkRoot, staged: &Staged) -> Result<bool> {
+pub(super) fn was_completed(root: &SinkRoot, staged: &Staged) -> Result<bool> {
     is_noted(root, completing(staged))
 }
 
@@ -274,22 +301,12 @@ fn note_completed(root: &SinkRoot, staged: &Staged) -> Result<()> {
     note(root, completing(staged))
 }
 
-/// Names the fact that a later root has found neither an upload nor its object.
-fn vanishing(staged: &Staged) -> u64 {
-    key_of(&("vanished", &staged.stamp))
-}
-
-/// Names the fact that a root has watched an upload go with no object in its place.
-fn dropping() -> u64 {
-    key_of(&"the store drops uploads")
-}
-
 /// Names the fact that an object has surely appeared in a commit that was revoked.
 fn showing(object: &str) -> u64 {
     key_of(&("shown", object))
 }
 
-/// Names the content with which an object has appeared in such a commit, or may have.
+/// Names the content with which an object has appeared in such a commit. Up to 0.5.0, also one with which it may have.
 fn stranding(object: &str) -> u64 {
     key_of(&("stranded", object))
 }
@@ -335,7 +352,7 @@ fn has_stamp(head: &Head, staged: &Staged) -> bool {
     stamp_of(&head.metadata) == Some(&staged.stamp)
 }
 
-async fn publish_upload(root: &SinkRoot, staged: &Staged, upload: Upload) -> Result<()> {
+async fn publish_upload(root: &SinkRoot, asked: &Asked, staged: &Staged, upload: Upload) -> Result<()> {
     let object = upload.object.clone();
     if root.incarnation > 1
         && let Some(head) = object.head().await?
@@ -345,10 +362,16 @@ async fn publish_upload(root: &SinkRoot, staged: &Staged, upload: Upload) -> Res
         return Ok(());
     }
     // Amazon dates an upload from its start, so an object that was put since then wins over it, with no error.
+    asked.begin(root, staged)?;
+    let is_in_doubt = AtomicBool::new(false);
+    let note_doubt = || is_in_doubt.store(true, Relaxed);
     let completed = match staged.etags() {
-        [] => upload.complete_empty(&staged.metadata()).await,
-        etags => upload.complete(etags).await,
+        [] => upload.complete_empty(&staged.metadata(), note_doubt).await,
+        etags => upload.complete(etags, note_doubt).await,
     };
+    if completed.is_err() && !is_in_doubt.into_inner() {
+        asked.end(staged);
+    }
     match (completed, unless_forbidden(root, object.head().await)) {
         // The answer to an earlier try may have been lost.
         (_, Ok(Some(head))) if has_stamp(&head, staged) => {
@@ -358,17 +381,18 @@ async fn publish_upload(root: &SinkRoot, staged: &Staged, upload: Upload) -> Res
             fail(format!("can't write `{object}`: something else wrote it at the same time, and the store kept that"))
         }
         // A part that arrives as its upload is aborted brings that back, with no metadata.
-        (Ok(_), Ok(Some(head))) if head.metadata.is_empty() && object.server().await == Some(Server::SeaweedFS) => {
+        (Ok(_), Ok(Some(head))) if head.metadata.is_empty() => {
+            asked.end(staged);
             fail(format!(
-                "`{object}` lacks its mode, time and content type, since its upload was aborted while it was sent. \
-                 `resume` writes it again"
+                "`{object}` lacks its mode, time and content type. If its upload was aborted while it was sent, `resume` \
+                 writes it again. A store that keeps no metadata can't be written to"
             ))
         }
         (Ok(_), looked) => looked.map(drop),
         (Err(error), _) if error.kind == ErrorKind::UploadLost => {
             match upload.appears(|head| has_stamp(head, staged)).await {
                 Ok(true) => Ok(()),
-                _ => note(root, dropping()).and_then(|()| lost(&object)),
+                _ => note(root, vanishing(staged)).and_then(|()| lost(&object)),
             }
         }
         (Err(error), _) => Err(error.into()),

@@ -1,6 +1,7 @@
 //! Sinks on object storage.
 
 pub mod completion;
+pub mod doubts;
 pub mod exposed;
 pub mod keeping;
 pub mod leftovers;

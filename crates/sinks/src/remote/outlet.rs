@@ -179,10 +179,7 @@ impl BucketOutlet {
                 Err(error) if error.kind == ErrorKind::UploadLost => return Ok(None),
                 sent => sent?,
             };
-            match root.folder.ownership(OUTAGE_MAX) {
-                offshoot_state::mirror::Ownership::Ours => wait(async { Ok(upload.replace(old, &etag).await?) }),
-                _ => fail(format!("can't write `{object}`: another root may have taken the run over")),
-            }
+            check_ownership(root, object).and_then(|()| wait(async { Ok(upload.replace(old, &etag).await?) }))
         };
         let outcome = finish();
         let Ok(Some(etag)) = outcome else { return wait(upload.abort().map(Ok)).and(outcome).map(|_| false) };
@@ -191,6 +188,13 @@ impl BucketOutlet {
             etags.insert(record.index, etag);
         }
         Ok(true)
+    }
+}
+
+fn check_ownership(root: &SinkRoot, object: &Object) -> Result<()> {
+    match root.folder.ownership(OUTAGE_MAX) {
+        offshoot_state::mirror::Ownership::Ours => Ok(()),
+        _ => fail(format!("can't write `{object}`: another root may have taken the run over")),
     }
 }
 
@@ -242,16 +246,20 @@ impl Outlet for BucketOutlet {
         offshoot_state::remote::endpoints::note(root, &self.target)
     }
 
+    /// A successor that finds a group unshown knows that this root will remove nothing for it.
     fn remove(&mut self, root: &SinkRoot, records: &[Record]) -> Result<()> {
+        check_ownership(root, &self.target)?;
         at_once(records, |record| self.remove_one(root, record))
     }
 
-    /// A later file of this sink at that place shows that the removal was answered.
+    /// If the file has gone, the one request that the journal doesn't know of has arrived.
     fn doubt_removals(&self, root: &SinkRoot, records: &[Record]) -> Result<()> {
-        at_once(records, |record| match self.look(root, record)?.and_then(|sight| sight.index) {
-            Some(index) if index > record.index => Ok(()),
-            _ => stragglers::doubt(root, &self.object(record)?),
-        })
+        at_once(records, |record| match self.look(root, record)?.map(|sight| sight.index) {
+            None => Ok(()),
+            Some(Some(index)) if index > record.index => Ok(()),
+            Some(_) => stragglers::doubt(root, &self.object(record)?),
+        })?;
+        root.journal.sync()
     }
 
     fn note_lasting(&self, root: &SinkRoot, record: &Record) -> Result<()> {

@@ -70,18 +70,23 @@ fn check_staged(store: &Arc<dyn Access>, target: &Object, state: &SinkState) -> 
     if state.uploads == Batch::default() {
         return Ok(());
     }
-    let acknowledged = || ask(store.clone(), Question::Acknowledged(state.first().into()));
+    let acknowledged = wait(ask(store.clone(), Question::Acknowledged(state.first().into())))?;
     let check = async |staged: &Staged| match staged.upload(target)? {
         // The root may have completed it just now.
-        Some(upload) if upload.is_lost(staged.etags().len()).await && staged.index >= acknowledged().await? => {
+        Some(upload) if upload.is_lost(staged.etags().len()).await && !is_needless(store, state, staged).await? => {
             Err(Fault::StaleState)
         }
         _ => Ok(()),
     };
     let read = |place: Object| wait(ask_for(store.clone(), Question::KeptBatch { place: place.to_string() }));
-    state.uploads.visit(read, target, wait(acknowledged())?, |staged| {
+    state.uploads.visit(read, target, acknowledged, |staged| {
         wait(stream::iter(staged).map(check).buffer_unordered(REQUESTS_MAX).try_collect())
     })
+}
+
+async fn is_needless(store: &Arc<dyn Access>, sink: &SinkState, staged: &Staged) -> Result<bool> {
+    let staged = Staged { parts: Vec::new(), ..staged.clone() };
+    Ok(ask(store.clone(), Question::IsNeedless(sink.first().into(), staged.into())).await? == 1)
 }
 
 /// A store that keeps losing them is left to fail the commit.
@@ -168,10 +173,9 @@ impl Uploader {
                 return Ok(staged);
             }
             // On another engine, a sink may start from a state before the root's, which passes over what it has completed.
-            match index < ask(store, Question::Acknowledged(first.into())).await? {
-                true => Ok(Staged { key: object.key().into(), id: "completed".into(), content, ..Staged::default() }),
-                false => Err(Fault::StaleState),
-            }
+            // And equal files share one offer, which goes with the first's completion.
+            let staged = Staged { index, key: object.key().into(), id: "completed".into(), content, ..Staged::default() };
+            if is_needless(&store, &first, &staged).await? { Ok(staged) } else { Err(Fault::StaleState) }
         })
     }
 
@@ -193,10 +197,13 @@ impl Uploader {
             return Ok(());
         }
         let Some(listed) = self.target.upload_ids().await else { return Ok(()) };
-        let Some(last) = uploads().rfind(|staged| !listed.contains(&staged.id)) else { return Ok(()) };
-        // The root may have completed it.
-        let acknowledged = ask(self.store.clone(), Question::Acknowledged(self.state.first().into())).await?;
-        if last.index < acknowledged { Ok(()) } else { Err(Fault::StaleState) }
+        for staged in uploads().filter(|staged| !listed.contains(&staged.id)) {
+            // The root may have completed it.
+            if !is_needless(&self.store, &self.state, staged).await? {
+                return Err(Fault::StaleState);
+            }
+        }
+        Ok(())
     }
 
     fn end(&mut self) -> Result<()> {

@@ -283,7 +283,14 @@ impl Rolling {
         later.map_or(Ok(false), |mut later| Ok(self.read(&mut later)?.repeats(record)))
     }
 
-    fn remove(&mut self, root: &SinkRoot, offset: &mut u64, end: u64) -> Result<()> {
+    /// A root removes files for a group only once it has shown that. `kept_from` is that of the whole commit.
+    fn may_be_shown(&self, root: &SinkRoot, (offset, last): &(u64, Record), kept_from: u64) -> Result<bool> {
+        let is_removed = *offset < kept_from && !last.is_version();
+        Ok(is_removed || self.outlet.look(root, last)?.is_some_and(|it| it.index.is_none_or(|at| at >= last.index)))
+    }
+
+    /// `is_in_doubt` says whether an earlier root may have begun on these.
+    fn remove(&mut self, root: &SinkRoot, offset: &mut u64, end: u64, is_in_doubt: bool) -> Result<()> {
         while *offset < end {
             let mut files = Vec::new();
             for (place, record) in self.read_group(offset, end)? {
@@ -291,7 +298,7 @@ impl Rolling {
                     files.push(record);
                 }
             }
-            if self.is_inherited {
+            if is_in_doubt {
                 self.outlet.doubt_removals(root, &files)?;
             }
             if !files.is_empty() {
@@ -391,11 +398,14 @@ impl Publisher for Rolling {
 
     fn publish(&mut self, root: &SinkRoot, from: &SinkState, to: &SinkState, _syncs: &mut Syncs) -> Result<()> {
         let (mut shown, mut removed) = (from.log.len, Roll::of(from).kept_from);
+        let mut is_in_doubt = self.is_inherited;
         while let group = self.read_group(&mut shown, to.log.len)?
-            && let Some(kept_from) = group.last().map(|(_, last)| last.kept_from)
+            && let Some(last) = group.last()
         {
+            let kept_from = last.1.kept_from;
+            is_in_doubt = is_in_doubt && self.may_be_shown(root, last, Roll::of(to).kept_from)?;
             self.show(root, group, kept_from)?;
-            self.remove(root, &mut removed, kept_from)?;
+            self.remove(root, &mut removed, kept_from, is_in_doubt)?;
         }
         while to.complete && removed < to.log.len {
             let record = self.read(&mut removed)?;

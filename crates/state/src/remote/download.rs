@@ -12,6 +12,8 @@ use crate::locators::Locator;
 use crate::reads::identities::changed;
 use crate::root::Root;
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
+use futures::future::{Shared, ready};
 use offshoot_graph::objects::ObjectRange;
 use offshoot_s3::{Checksum, Comparison, ErrorKind, Head, Metadata, Object, SavedComparison, Task};
 use offshoot_treatment::{Fault, Memory};
@@ -40,7 +42,7 @@ pub struct Download {
     held: Bytes,
     ahead: VecDeque<Task<Result<(Metadata, Bytes)>>>,
     /// The client itself compares what comes in one request.
-    checksum: Option<Task<offshoot_s3::Result<Option<Checksum>>>>,
+    checksum: Option<Shared<Task<offshoot_s3::Result<Option<Checksum>>>>>,
     comparison: Option<Comparison>,
 }
 
@@ -53,7 +55,11 @@ impl Download {
         len: u64,
         buffer_bytes_max: usize,
     ) -> Self {
-        let range_bytes = (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64;
+        let range_bytes = match (buffer_bytes_max / 2).min(RANGE_BYTES_MAX) as u64 {
+            // In one request, damage is found before any of it is given, and is fetched again.
+            whole_bytes_max if len <= whole_bytes_max => len,
+            _ => (buffer_bytes_max / (2 * (RANGES_AHEAD + 1))).clamp(64 << 10, RANGE_BYTES_MAX) as u64,
+        };
         let (held, ahead, checksum, comparison) = Default::default();
         Self {
             store,
@@ -113,12 +119,21 @@ impl Download {
             self.asked.end = range.end;
             if range.start == 0 && range.end < self.len {
                 let (object, etag, len) = (self.object.clone(), self.etag.clone(), self.len);
-                self.checksum = Some(Task::spawn(async move { object.checksum(etag.as_deref(), len).await })?);
+                self.checksum = Some(Task::spawn(async move { object.checksum(etag.as_deref(), len).await })?.shared());
             }
             let whole_len = (!self.is_piece).then_some(self.len);
-            self.ahead.push_back(Task::spawn(fetch(self.object.clone(), self.etag.clone(), whole_len, range))?);
+            let (object, etag, is_compared) = (self.object.clone(), self.etag.clone(), self.is_compared());
+            self.ahead.push_back(Task::spawn(async move {
+                fetch(&object, etag, whole_len, range, is_compared).await?.map_or_else(|| changed(object), Ok)
+            })?);
         }
         Ok(())
+    }
+
+    /// Whether the bytes from here on will be compared with a checksum.
+    fn is_compared(&self) -> impl Future<Output = bool> + use<> {
+        let (checksum, has_begun) = (self.checksum.clone(), self.comparison.is_some());
+        async move { if let Some(checksum) = checksum { matches!(checksum.await, Ok(Some(_))) } else { has_begun } }
     }
 
     /// Waits for the next range, with which the object's metadata comes.
@@ -205,10 +220,6 @@ pub fn identity(etag: Option<&str>, len: u64) -> u64 {
     key_of(&(etag.map(|etag| etag.trim_matches('"')), len))
 }
 
-async fn fetch(object: Object, etag: Option<String>, len: Option<u64>, range: Range<u64>) -> Result<(Metadata, Bytes)> {
-    fetch_version(&object, etag, len, range).await?.map_or_else(|| changed(object), Ok)
-}
-
 /// `None` if that version is gone.
 pub async fn fetch_version(
     object: &Object,
@@ -216,9 +227,19 @@ pub async fn fetch_version(
     len: Option<u64>,
     range: Range<u64>,
 ) -> Result<Option<(Metadata, Bytes)>> {
+    fetch(object, etag, len, range, ready(false)).await
+}
+
+async fn fetch(
+    object: &Object,
+    etag: Option<String>,
+    len: Option<u64>,
+    range: Range<u64>,
+    is_compared_later: impl Future<Output = bool>,
+) -> Result<Option<(Metadata, Bytes)>> {
     // Not every store heeds `If-Match`.
     let is_same = |head: &Head| len.is_none_or(|len| head.len == len) && head.has_etag(etag.as_deref());
-    match object.read_range(range.clone(), etag.clone()).await {
+    match object.read_sound_range(range.clone(), etag.clone(), is_compared_later).await {
         Ok((head, data)) if is_same(&head) && data.len() as u64 == range.end - range.start => {
             Ok(Some((head.metadata, data)))
         }

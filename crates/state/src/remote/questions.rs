@@ -106,6 +106,8 @@ pub enum Question {
     Checksum(offshoot_graph::objects::ObjectRange),
     /// Gives what that step first found.
     Finds(crate::reads::identities::Look),
+    /// Gives 1 if the sink can do without this upload: it is acknowledged, or repeats a file that is.
+    IsNeedless(Box<SinkState>, Box<super::batch::Staged>),
 }
 
 /// A refusal says whether it is a matter of a limit.

@@ -103,7 +103,7 @@ impl JoinedPiece {
 
     /// Gives the ETag of the hidden object, unless that is another attempt's.
     async fn complete(&self, staged: &Staged) -> Result<Option<String>> {
-        match self.upload(staged).complete(&staged.parts).await {
+        match self.upload(staged).complete(&staged.parts, || {}).await {
             Err(error) if error.kind != ErrorKind::UploadLost => return Err(error.into()),
             _ => {}
         }
