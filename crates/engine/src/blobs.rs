@@ -134,7 +134,7 @@ impl Carrier for Driver {
 
     fn read(&self, ranges: Vec<ObjectRange>, is_wanted: &dyn Fn() -> bool) -> Option<Result<Vec<Bytes>, ReadError>> {
         let sources = self.blobs().server.get()?.sources.upgrade()?;
-        let reads = futures::stream::iter(ranges).map(move |range| sources.clone().read(range));
+        let reads = futures::stream::iter(ranges).map(move |range| sources.clone().read_to_check(range));
         await_bucket(self, reads.buffered(READS_AT_ONCE).try_collect(), is_wanted)
     }
 

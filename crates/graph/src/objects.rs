@@ -76,6 +76,11 @@ pub trait Objects: Send + Sync {
     /// Gives all of the range, which isn't empty.
     fn read(self: Arc<Self>, range: ObjectRange) -> ObjectRead;
 
+    /// The same for a caller that will [check](Self::check) the whole object, if this isn't all of it.
+    fn read_to_check(self: Arc<Self>, range: ObjectRange) -> ObjectRead {
+        self.read(range)
+    }
+
     /// For a range that is read in parts. It gives none unless that is a whole object whose store has a checksum.
     fn check(self: Arc<Self>, _range: ObjectRange) -> CheckSought {
         Box::pin(std::future::ready(Ok(None)))

@@ -1,16 +1,13 @@
 //! What a store says of an object's whole content, and the comparison of bytes with that.
 
 use crate::bucket::Server;
+use crate::hasher::{Algorithm, Hasher};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use crc_fast::CrcAlgorithm;
 use http::HeaderMap;
 use http::header::{CONTENT_LENGTH, ETAG, SERVER};
-use md5::digest::common::hazmat::SerializableState;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
-use sha1::Sha1;
-use sha2::Sha256;
 
 /// Asks a store to give the checksum that it keeps.
 pub(crate) const CHECKSUM_MODE: (&str, &str) = ("x-amz-checksum-mode", "ENABLED");
@@ -33,18 +30,6 @@ pub struct Checksum {
     value: Vec<u8>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Algorithm {
-    Crc64Nvme,
-    Crc32c,
-    Crc32,
-    Sha256,
-    Sha1,
-    Md5,
-    /// The ETag of a multipart upload of one part.
-    Md5OfMd5,
-}
-
 /// Among the extensions of an answer whose content has its checksum.
 #[derive(Clone)]
 pub(crate) struct Compared;
@@ -62,13 +47,6 @@ pub struct SavedComparison {
     hasher: Vec<u8>,
 }
 
-enum Hasher {
-    Crc(CrcAlgorithm, Box<crc_fast::Digest>),
-    Sha256(Sha256),
-    Sha1(Sha1),
-    Md5(Md5),
-}
-
 impl Checksum {
     /// `headers` are those of an answer about all of an object.
     pub(crate) fn of(headers: &HeaderMap) -> Option<Self> {
@@ -81,6 +59,28 @@ impl Checksum {
         HEADERS.into_iter().filter(|_| !is_of_parts).find_map(stated).or_else(|| Self::in_etag(headers))
     }
 
+    /// What a multipart object's head says of the checksums of its parts, and how many those are.
+    pub(crate) fn of_parts(headers: &HeaderMap) -> Option<(Self, u64)> {
+        let split = |name: &str| {
+            let (value, count) = headers.get(name)?.to_str().ok()?.trim_matches('"').rsplit_once('-')?;
+            Some((value, count.parse().ok()?))
+        };
+        let stated = |(name, algorithm)| {
+            let (value, count) = split(name)?;
+            Some((Self { algorithm, value: BASE64_STANDARD.decode(value).ok()? }, count))
+        };
+        let in_etag = || {
+            let (hex, count) = split(ETAG.as_str()).filter(|_| !is_encrypted(headers) && !may_be_seaweed(headers))?;
+            Some((Self { algorithm: Algorithm::Md5, value: md5_in(hex)? }, count))
+        };
+        HEADERS.into_iter().find_map(stated).or_else(in_etag)
+    }
+
+    /// Follows [`Self::of_parts`].
+    pub(crate) fn with_part_len(self, len: u64) -> Self {
+        Self { algorithm: Algorithm::OfParts(self.algorithm.into(), len), ..self }
+    }
+
     /// An ETag is an MD5 where Amazon documents that: not under a customer's key or KMS, and not for several parts.
     pub(crate) fn in_etag(headers: &HeaderMap) -> Option<Self> {
         let encryption = headers.get("x-amz-server-side-encryption");
@@ -91,15 +91,13 @@ impl Checksum {
         }
         let etag = headers.get(ETAG)?.to_str().ok()?.trim_matches('"');
         let len = headers.get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse::<u64>().ok());
-        let server = Server::named(headers.get(SERVER).map_or(&[], |name| name.as_bytes()), "");
-        let is_from_bytes = len <= Some(ONE_PART_BYTES_MAX)
-            && (headers.contains_key(STAMP) || !server.is_some_and(|server| server.may_be(Server::SeaweedFS)));
+        let is_from_bytes =
+            len <= Some(ONE_PART_BYTES_MAX) && (headers.contains_key(STAMP) || !may_be_seaweed(headers));
         let (hex, algorithm) = match etag.strip_suffix("-1") {
             Some(hex) if encryption.is_none() && is_from_bytes => (hex, Algorithm::Md5OfMd5),
             _ => (etag, Algorithm::Md5),
         };
-        let value = u128::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 32)?;
-        Some(Self { algorithm, value: value.to_be_bytes().into() })
+        Some(Self { algorithm, value: md5_in(hex)? })
     }
 
     /// Whether it is an MD5, and not the one in this `Content-MD5`.
@@ -108,53 +106,41 @@ impl Checksum {
     }
 
     pub fn compare(self) -> Comparison {
-        let crc = |algorithm| Hasher::Crc(algorithm, crc_fast::Digest::new(algorithm).into());
-        let hasher = match self.algorithm {
-            Algorithm::Crc64Nvme => crc(CrcAlgorithm::Crc64Nvme),
-            Algorithm::Crc32c => crc(CrcAlgorithm::Crc32Iscsi),
-            Algorithm::Crc32 => crc(CrcAlgorithm::Crc32IsoHdlc),
-            Algorithm::Sha256 => Hasher::Sha256(Sha256::new()),
-            Algorithm::Sha1 => Hasher::Sha1(Sha1::new()),
-            Algorithm::Md5 | Algorithm::Md5OfMd5 => Hasher::Md5(Md5::new()),
-        };
-        Comparison { wanted: self, hasher }
+        Comparison { hasher: Hasher::new(&self.algorithm), wanted: self }
     }
+}
+
+fn md5_in(hex: &str) -> Option<Vec<u8>> {
+    Some(u128::from_str_radix(hex, 16).ok().filter(|_| hex.len() == 32)?.to_be_bytes().into())
+}
+
+fn is_encrypted(headers: &HeaderMap) -> bool {
+    headers.keys().any(|name| name.as_str().starts_with("x-amz-server-side-encryption"))
+}
+
+/// It doesn't make the ETag of every part from its bytes.
+fn may_be_seaweed(headers: &HeaderMap) -> bool {
+    let server = Server::named(headers.get(SERVER).map_or(&[], |name| name.as_bytes()), "");
+    server.is_some_and(|server| server.may_be(Server::SeaweedFS))
 }
 
 impl Comparison {
     pub fn add(&mut self, data: &[u8]) {
-        match &mut self.hasher {
-            Hasher::Crc(_, hasher) => hasher.update(data),
-            Hasher::Sha256(hasher) => hasher.update(data),
-            Hasher::Sha1(hasher) => hasher.update(data),
-            Hasher::Md5(hasher) => hasher.update(data),
-        }
+        self.hasher.add(data);
     }
 
     pub fn save(&self) -> SavedComparison {
-        let hasher = match &self.hasher {
-            Hasher::Crc(_, hasher) => hasher.get_state().to_le_bytes().to_vec(),
-            Hasher::Sha256(hasher) => hasher.serialize().to_vec(),
-            Hasher::Sha1(hasher) => hasher.serialize().to_vec(),
-            Hasher::Md5(hasher) => hasher.serialize().to_vec(),
-        };
-        SavedComparison { wanted: self.wanted.clone(), hasher }
+        SavedComparison { wanted: self.wanted.clone(), hasher: self.hasher.save() }
     }
 
     /// The error says why the bytes can't be used.
     pub fn finish(self) -> Result<(), String> {
-        let Checksum { algorithm, value: wanted } = self.wanted;
-        let found = match self.hasher {
-            Hasher::Crc(_, hasher) if algorithm == Algorithm::Crc64Nvme => hasher.finalize().to_be_bytes().to_vec(),
-            Hasher::Crc(_, hasher) => (hasher.finalize() as u32).to_be_bytes().to_vec(),
-            Hasher::Sha256(hasher) => hasher.finalize().to_vec(),
-            Hasher::Sha1(hasher) => hasher.finalize().to_vec(),
-            Hasher::Md5(hasher) if algorithm == Algorithm::Md5 => hasher.finalize().to_vec(),
-            Hasher::Md5(hasher) => Md5::digest(hasher.finalize()).to_vec(),
-        };
+        let (Checksum { algorithm, value: wanted }, found) = (self.wanted, self.hasher.finish());
+        let found = if algorithm == Algorithm::Md5OfMd5 { Md5::digest(found).to_vec() } else { found };
         match algorithm {
             _ if found == wanted => Ok(()),
             Algorithm::Md5 | Algorithm::Md5OfMd5 => Err(etag_mismatch("what has arrived")),
+            Algorithm::OfParts(each, _) if *each == Algorithm::Md5 => Err(etag_mismatch("what has arrived")),
             _ => Err("what has arrived is damaged: it doesn't have the store's checksum".into()),
         }
     }
@@ -163,20 +149,8 @@ impl Comparison {
 impl SavedComparison {
     /// `None` if it isn't one that was saved.
     pub fn restore(self) -> Option<Comparison> {
-        fn restored<H: SerializableState>(state: &[u8]) -> Option<H> {
-            H::deserialize(state.try_into().ok()?).ok()
-        }
         let mut comparison = self.wanted.compare();
-        match &mut comparison.hasher {
-            Hasher::Crc(algorithm, hasher) => {
-                let state = u64::from_le_bytes(self.hasher.try_into().ok()?);
-                **hasher = crc_fast::Digest::new_with_init_state(*algorithm, state);
-            }
-            Hasher::Sha256(hasher) => *hasher = restored(&self.hasher)?,
-            Hasher::Sha1(hasher) => *hasher = restored(&self.hasher)?,
-            Hasher::Md5(hasher) => *hasher = restored(&self.hasher)?,
-        }
-        Some(comparison)
+        comparison.hasher.restore(&self.hasher).map(|()| comparison)
     }
 }
 
@@ -193,6 +167,24 @@ mod tests {
 
     fn stated(lines: &[(&'static str, &'static str)]) -> Option<Checksum> {
         Checksum::of(&lines.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap())).collect())
+    }
+
+    #[test]
+    fn a_checksum_of_parts_takes_its_content_however_that_is_cut_or_carried_on() {
+        for header in [("etag", "\"177e85e8bb233bd57a6aabda201a0c2c-3\""), ("x-amz-checksum-crc32", "i9HLOQ==-3")] {
+            let lines =
+                [header, ("server", "MinIO")].map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+            let (checksum, count) = Checksum::of_parts(&lines.into_iter().collect()).unwrap();
+            for (content, cut) in
+                ["hello world", "hello wurld"].into_iter().flat_map(|it| (0..=11).map(move |cut| (it, cut)))
+            {
+                let mut first = checksum.clone().with_part_len(4).compare();
+                first.add(&content.as_bytes()[..cut]);
+                let mut carried_on = first.save().restore().unwrap();
+                carried_on.add(&content.as_bytes()[cut..]);
+                assert_eq!((carried_on.finish().is_ok(), count), (content == "hello world", 3), "{header:?} at {cut}");
+            }
+        }
     }
 
     const MD5: (&str, &str) = ("etag", "\"5eb63bbbe01eeed093cb22bb8f5acdc3\"");

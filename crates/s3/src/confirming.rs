@@ -1,24 +1,54 @@
-//! Reads that no checksum covers. TLS guards those on their way, and plain HTTP doesn't, so there they are made twice.
+//! Reads that no checksum of a whole object covers. TLS guards those on their way, and plain HTTP doesn't. There a multipart
+//! object is compared with the checksums of its parts, and what is left is read twice.
 
+use crate::bucket::Request;
+use crate::checksum::Checksum;
 use crate::error::{Error, Result};
 use crate::object::{Head, Object};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
+use http::header::{CONTENT_LENGTH, ETAG};
+use http::{HeaderMap, Method};
 use std::ops::Range;
 
 const READS_MAX: usize = 6;
 
 impl Object {
-    /// As [`Self::read_range`]. `is_compared_later` says whether the caller compares all of the object with its checksum.
-    pub async fn read_sound_range(
+    fn is_exposed(&self) -> bool {
+        self.bucket.settings.compares_checksums && !self.endpoint().starts_with("https:")
+    }
+
+    /// `head` is that of an object of `len` bytes. It has none unless its first and last parts show that all have one length.
+    pub(crate) async fn checksum_of_parts(&self, head: &HeaderMap, len: u64) -> Result<Option<Checksum>> {
+        let Some((checksum, count @ 2..)) = Checksum::of_parts(head).filter(|_| self.is_exposed()) else {
+            return Ok(None);
+        };
+        let part_len = async |number: u64| {
+            let query = &[("partNumber", &*number.to_string())];
+            let asked =
+                self.bucket.answer(Request { method: Method::HEAD, key: self.key(), query, ..Default::default() });
+            let answer = asked.await.map_err(|error| self.cant("read", error))?;
+            let is_same = answer.status().is_success() && answer.headers().get(ETAG) == head.get(ETAG);
+            let len = answer.headers().get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse::<u64>().ok());
+            Result::<_>::Ok(len.filter(|_| is_same))
+        };
+        let (first, last) = futures::future::try_join(part_len(1), part_len(count)).await?;
+        let is_even = |&(first, last): &(u64, u64)| {
+            (1..=first).contains(&last) && first.saturating_mul(count - 1).saturating_add(last) == len
+        };
+        Ok(first.zip(last).filter(is_even).map(|(first, _)| checksum.with_part_len(first)))
+    }
+
+    /// As [`Self::read_range`]. `is_compared_later` gets the object's length, and says whether the caller compares all of
+    /// it with its checksum.
+    pub async fn read_sound_range<F: Future<Output = bool>>(
         &self,
         range: Range<u64>,
         etag: Option<String>,
-        is_compared_later: impl Future<Output = bool>,
+        is_compared_later: impl FnOnce(u64) -> F,
     ) -> Result<(Head, Bytes)> {
-        let is_exposed = self.bucket.settings.compares_checksums && !self.endpoint().starts_with("https:");
         let first = self.read_range(range.clone(), etag.clone()).await?;
-        if !is_exposed || first.0.is_compared || is_compared_later.await {
+        if !self.is_exposed() || first.0.is_compared || is_compared_later(first.0.len).await {
             return Ok(first);
         }
         // Only one answer is in memory at a time.

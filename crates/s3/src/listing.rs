@@ -1,11 +1,11 @@
 //! What is in a folder, a page at a time. Not every server lists in the order of bytes.
 
 use crate::error::{Error, Result};
-use crate::object::{Head, Object, real_etag};
+use crate::object::{Head, Object};
+use crate::page::{Content, Page, Query};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use object_store::ObjectStore;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::path::Path;
 use std::time::SystemTime;
 
 pub enum Listed {
@@ -16,24 +16,35 @@ pub enum Listed {
         len: u64,
     },
     Folder(Object),
+    /// Its key has a control character, so no request can name it. `escaped` is in the same folder, and stands in for it.
+    Odd {
+        key: String,
+        is_folder: bool,
+        escaped: Object,
+    },
 }
 
 impl Listed {
     /// By this, a folder sorts as what is in it does.
     fn place(&self) -> String {
         match self {
-            Self::Object { object, .. } => object.key().to_owned(),
             Self::Folder(folder) => folder.prefix(),
+            Self::Odd { key, is_folder: true, .. } => format!("{key}/"),
+            _ => self.key().to_owned(),
         }
     }
 
+    pub fn key(&self) -> &str {
+        if let Self::Odd { key, .. } = self { key } else { self.object().key() }
+    }
+
     pub fn object(&self) -> &Object {
-        let (Self::Object { object, .. } | Self::Folder(object)) = self;
+        let (Self::Object { object, .. } | Self::Folder(object) | Self::Odd { escaped: object, .. }) = self;
         object
     }
 
     pub fn into_object(self) -> Object {
-        let (Self::Object { object, .. } | Self::Folder(object)) = self;
+        let (Self::Object { object, .. } | Self::Folder(object) | Self::Odd { escaped: object, .. }) = self;
         object
     }
 }
@@ -41,75 +52,80 @@ impl Listed {
 impl Object {
     /// The objects at any depth whose paths below this folder start with `start`.
     pub fn list_tree(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
-        self.list(start, None)
+        self.list(start, false)
     }
 
     /// The objects and folders right in this folder whose names start with `start`, in the order of their keys.
     pub fn list_level(&self, start: &str) -> BoxStream<'static, Result<Listed>> {
-        self.list(start, Some("/"))
+        self.list(start, true)
     }
 
     /// When each object below this folder was written, its path from there, and its length.
     pub async fn list_dated(&self) -> Result<Vec<(SystemTime, String, u64)>> {
-        let (objects, prefix) = (self.bucket.client.list(Some(&self.key)), self.prefix());
-        let dated = objects.try_filter_map(|it| {
-            // The folder's own marker is listed too, without its `/`.
-            let path = it.location.as_ref().strip_prefix(&prefix);
-            std::future::ready(Ok(path.map(|path| (it.last_modified.into(), path.into(), it.size))))
-        });
-        dated.try_collect().await.map_err(|error| self.cant("list", error))
+        let prefix = self.prefix();
+        let mut pages = self.pages(Query { prefix: prefix.clone(), ..Query::default() });
+        let mut dated = Vec::new();
+        while let Some(page) = pages.try_next().await? {
+            for content in page.contents {
+                // The folder's own marker is listed too.
+                if let Some(path) = content.key.trim_end_matches('/').strip_prefix(&prefix) {
+                    dated.push((content.time()?, path.into(), content.size));
+                }
+            }
+        }
+        Ok(dated)
     }
 
     /// One page of the objects at any depth whose keys come after this one, without their metadata. Also says whether more
     /// follow.
-    pub async fn list_after(&self, key: Option<String>) -> Result<(Vec<(String, Head)>, bool)> {
-        let (prefix, options) = (self.prefix(), PaginatedListOptions { offset: key, ..Default::default() });
-        let page = self.bucket.client.list_paginated(Some(&*prefix).filter(|it| !it.is_empty()), options).await;
-        let page = page.map_err(|error| self.cant("list", error))?;
-        let objects = page.result.objects.into_iter().map(|it| {
-            let head = Head {
-                etag: real_etag(it.e_tag),
-                len: it.size,
-                modified_s: it.last_modified.timestamp(),
-                ..Head::default()
-            };
-            (it.location.into(), head)
-        });
-        Ok((objects.collect(), page.page_token.is_some_and(|token| !token.trim().is_empty())))
+    pub async fn list_after(&self, after: Option<String>) -> Result<(Vec<(String, Head)>, bool)> {
+        let page = self.page(&Query { prefix: self.prefix(), after, ..Query::default() }).await?;
+        let objects = page.contents.iter().map(|it| Ok((it.key.trim_end_matches('/').into(), it.head()?)));
+        Ok((objects.collect::<Result<_>>()?, page.next_continuation_token.is_some()))
     }
 
-    fn list(&self, start: &str, delimiter: Option<&'static str>) -> BoxStream<'static, Result<Listed>> {
-        let (folder, prefix) = (self.clone(), self.prefix() + start);
+    fn pages(&self, first: Query) -> BoxStream<'static, Result<Page>> {
+        let next = async |(folder, query, mut tokens): (Self, Option<Query>, Tokens)| {
+            let Some(query) = query else { return Ok(None) };
+            let page = folder.page(&query).await?;
+            let token = page.next_continuation_token.clone();
+            if token.as_ref().is_some_and(|token| tokens.comes_again(token)) {
+                return Err(folder.cant("list", Error::other("the server's pages go round in a circle")));
+            }
+            Ok(Some((page, (folder, token.map(|token| Query { token: Some(token), ..query }), tokens))))
+        };
+        stream::try_unfold((self.clone(), Some(first), Tokens::default()), next).boxed()
+    }
+
+    fn list(&self, start: &str, is_one_level: bool) -> BoxStream<'static, Result<Listed>> {
+        let (folder, prefix, mut held) = (self.clone(), self.prefix() + start, Vec::new());
         // SeaweedFS enters such a folder only if the listing starts inside it.
-        let offset = (self.has_name_that_seaweed_hides() && start.is_empty()).then(|| format!("{prefix} "));
-        let first = PaginatedListOptions { delimiter: delimiter.map(Into::into), offset, ..Default::default() };
-        let pages =
-            stream::try_unfold((Some(first), Vec::new(), Tokens::default()), move |(options, held, mut tokens)| {
-                let (folder, prefix) = (folder.clone(), prefix.clone());
-                async move {
-                    let Some(options) = options else { return Result::<_>::Ok(None) };
-                    let prefix = Some(&*prefix).filter(|prefix| !prefix.is_empty());
-                    let page = folder.bucket.client.list_paginated(prefix, options.clone()).await;
-                    let page = page.map_err(|error| folder.cant("list", error))?;
-                    let at = |key| Object { bucket: folder.bucket.clone(), key };
-                    let objects = page.result.objects.into_iter();
-                    let objects = objects.map(|it| Listed::Object {
-                        object: at(it.location),
-                        etag: real_etag(it.e_tag),
-                        len: it.size,
-                    });
-                    let folders = page.result.common_prefixes.into_iter().map(|key| Listed::Folder(at(key)));
-                    let token = page.page_token.filter(|token| !token.trim().is_empty());
-                    if token.as_ref().is_some_and(|token| tokens.comes_again(token)) {
-                        return Err(folder.cant("list", Error::other("the server's pages go round in a circle")));
-                    }
-                    let next = token.map(|token| PaginatedListOptions { page_token: Some(token), ..options });
-                    let mut entries: Vec<_> = objects.chain(folders).chain(held).collect();
-                    let held = if delimiter.is_some() { sort_level(&mut entries, next.is_some()) } else { Vec::new() };
-                    Ok(Some((stream::iter(entries).map(Result::<_>::Ok), (next, held, tokens))))
-                }
-            });
-        pages.try_flatten().fuse().boxed()
+        let after = (self.has_name_that_seaweed_hides() && start.is_empty()).then(|| format!("{prefix} "));
+        let entries = move |page: Result<Page>| {
+            let Page { contents, common_prefixes, next_continuation_token } = page?;
+            let objects = contents.iter().map(|it| folder.entry(&it.key, Some(it)));
+            let folders = common_prefixes.iter().map(|it| folder.entry(&it.prefix, None));
+            let mut entries = objects.chain(folders).chain(held.drain(..).map(Ok)).collect::<Result<Vec<_>>>()?;
+            if is_one_level {
+                held = sort_level(&mut entries, next_continuation_token.is_some());
+            }
+            Result::<_>::Ok(stream::iter(entries).map(Ok))
+        };
+        self.pages(Query { prefix, is_one_level, after, token: None }).map(entries).try_flatten().fuse().boxed()
+    }
+
+    /// A folder has no `content`.
+    fn entry(&self, key: &str, content: Option<&Content>) -> Result<Listed> {
+        let at = |key| Self { bucket: self.bucket.clone(), key };
+        if key.contains(|it: char| it.is_ascii_control()) {
+            let key = key.trim_end_matches('/');
+            return Ok(Listed::Odd { key: key.into(), is_folder: content.is_none(), escaped: at(Path::from(key)) });
+        }
+        let object = at(Path::parse(key).map_err(|error| self.cant("list", Error::other(error.to_string())))?);
+        Ok(match content {
+            Some(content) => Listed::Object { object, etag: content.etag(), len: content.size },
+            None => Listed::Folder(object),
+        })
     }
 }
 
@@ -135,6 +151,6 @@ impl Tokens {
 /// Takes out the folders that must wait for the next page. After `a/`, that may bring `a.txt`.
 fn sort_level(entries: &mut Vec<Listed>, has_more: bool) -> Vec<Listed> {
     entries.sort_by_cached_key(Listed::place);
-    let last_name = entries.iter().map(|entry| entry.object().key()).max().unwrap_or_default();
+    let last_name = entries.iter().map(Listed::key).max().unwrap_or_default();
     entries.split_off(entries.partition_point(|entry| !has_more || *entry.place() <= *last_name))
 }

@@ -154,7 +154,10 @@ impl Object {
         let found = Head { etag: real_etag(text(ETAG).map(Into::into)), ..Head::default() };
         let is_same =
             answer.status().is_success() && found.has_etag(etag) && text(CONTENT_LENGTH) == Some(&len.to_string());
-        Ok(Checksum::of(answer.headers()).filter(|_| is_same))
+        match Checksum::of(answer.headers()) {
+            None if is_same => self.checksum_of_parts(answer.headers(), len).await,
+            whole => Ok(whole.filter(|_| is_same)),
+        }
     }
 
     /// All of it, in memory. `None` if there is no such object.

@@ -280,7 +280,10 @@ impl Upload {
         let body = Bytes::from(format!("<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>"));
         let (object, query) = (&self.object, &[("uploadId", &*self.id)]);
         let request = Request { method: Method::POST, key: object.key(), query, headers };
-        object.bucket.send_noting_doubt(request, body.len() as u64, || stream::iter([Ok(body.clone())]), note_doubt).await
+        object
+            .bucket
+            .send_noting_doubt(request, body.len() as u64, || stream::iter([Ok(body.clone())]), note_doubt)
+            .await
     }
 
     /// Follows a completion that didn't find the upload. An earlier try may have taken it, and still be at work, so this

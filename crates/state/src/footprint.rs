@@ -5,6 +5,7 @@
 
 use crate::encoding::key_of;
 use crate::error::{Context, Result, found, outdated};
+use crate::homes::{self, Home};
 use crate::journal::{self, Entry, Journal};
 use crate::own_folder::moved;
 use crate::remote::audit::{Audit, Audited};
@@ -134,11 +135,9 @@ impl Footprint {
     pub fn note_seen(&self, root: &Root, path: &Path, owner: u64, metadata: Option<Metadata>) -> Result<()> {
         self.recall_written(path);
         let Some(metadata) = metadata else { return Ok(()) };
-        // Its disk may not count a rename as a change.
-        if file_identity(&metadata).changed_ns == file_identity(&metadata).modified_ns
-            && let (home, Some(inode)) = home_of(path)
-        {
-            root.identities.lock().first_seen(&self.journal, home, inode)?;
+        let is_in_last_folder = self.last.lock().as_ref().is_some_and(|last| folder_of(&last.0) == folder_of(path));
+        if !is_in_last_folder || self.written.lock().0.is_empty() {
+            homes::note(root, folder_of(path))?;
         }
         *self.last.lock() = Some((path.into(), Written::new(owner, &metadata), file_identity(&metadata).changed_ns));
         let mut written = self.written.lock();
@@ -231,12 +230,6 @@ pub fn check_replaced_are_unread(root: &Root) -> Result<()> {
     })
 }
 
-/// Names the inode of the folder in which the run has put this file.
-fn home_of(path: &Path) -> (u64, Option<u64>) {
-    let folder = folder_of(path);
-    (key_of(&("home", path_bytes(folder))), folder.metadata().ok().map(|it| file_identity(&it).inode))
-}
-
 pub fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<()> {
     let mut outcome = Ok(());
     journal::read(&root.folder.path, |entry| {
@@ -247,8 +240,8 @@ pub fn visit(root: &Root, mut work: impl FnMut(&Entry) -> Result<()>) -> Result<
     outcome
 }
 
-/// Any other program may edit an output, or take it away. A file that hasn't changed since before `since_ns` wasn't put
-/// there by a rival: it came with its folder.
+/// Any other program may edit an output, or take it away. A file that hasn't changed since before `since_ns` is no rival's
+/// if it came with its folder.
 fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Result<()> {
     let Ok(now) = path.symlink_metadata() else { return Ok(()) };
     let seen = Written::new(written.owner, &now);
@@ -258,17 +251,19 @@ fn check_output(root: &Root, path: &Path, written: Written, since_ns: i64) -> Re
         false => Label::run_of(path).map(|run| run.is_some_and(|run| run != root.run_id)),
     };
     let FileIdentity { changed_ns, modified_ns, .. } = file_identity(&now);
+    // Many disks give the time of writing for both, which doesn't show a rival's rename.
+    let (is_old, has_one_time) = (changed_ns < since_ns, changed_ns == modified_ns);
     let is_in_same_folder = || {
-        let (home, inode) = home_of(path);
-        root.identities.lock().get(home).map(|known| known.is_some() && known == inode)
+        let home = homes::of(root, folder_of(path));
+        home.map(|home| home == Home::Only || home == Home::First && has_one_time)
     };
+    let came_with_folder =
+        || if has_one_time { homes::has_moved(root, folder_of(path)) } else { is_in_same_folder().map(|it| !it) };
     match by_another_run {
-        Ok(true) if changed_ns >= since_ns || changed_ns == modified_ns && is_in_same_folder()? => {
-            replaced("another run", path)
+        Ok(true) if !is_old || is_in_same_folder()? => replaced("another run", path),
+        Err(_) if !now.is_dir() && is_other_file && is_other_version && !(is_old && came_with_folder()?) => {
+            replaced("another run or program", path)
         }
-        // Many disks without labels give the time of writing for both, which doesn't show a rival's rename.
-        Err(_) if changed_ns < since_ns && changed_ns != modified_ns => Ok(()),
-        Err(_) if !now.is_dir() && is_other_file && is_other_version => replaced("another run or program", path),
         _ => Ok(()),
     }
 }

@@ -12,6 +12,7 @@ pub mod error;
 pub mod events;
 pub mod folder;
 pub mod footprint;
+mod homes;
 pub mod journal;
 pub mod locators;
 pub mod lost_disks;

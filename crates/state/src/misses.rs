@@ -9,15 +9,16 @@ use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::Entry;
 use crate::reads::globs::{NotedGlob, note_folder};
+use crate::reads::unmatched::source_of;
 use crate::root::Root;
 use crate::syncs::folder_of;
 use crate::table::Table;
 use offshoot_os::{path_bytes, path_from_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::time::Instant;
 
 /// Whether a sink depends on a step, by their places in the running graph.
 pub type Dependence = Box<dyn Fn(&[u64], &[u64]) -> bool + Send + Sync>;
@@ -51,8 +52,8 @@ pub struct Misses {
     dependence: OnceLock<Dependence>,
     /// Held from before a commit is checked until its outputs can be seen.
     pub committing: Mutex<()>,
-    /// When the run's earlier reads may next be compared with the globs.
-    pub next_pass: Mutex<Instant>,
+    /// The globs that this root has yet to compare with the run's earlier reads, by [`source_of`].
+    pub uncompared: Mutex<HashMap<u64, NotedGlob>>,
 }
 
 struct State {
@@ -91,7 +92,7 @@ impl Misses {
             state: state.into(),
             dependence: OnceLock::new(),
             committing: Mutex::default(),
-            next_pass: Instant::now().into(),
+            uncompared: Mutex::default(),
         }
     }
 
@@ -199,7 +200,10 @@ impl Miss {
         let mut state = root.misses.state.lock();
         let key = match &self.sought {
             Sought::Path(path) => key_of(&path_bytes(&crate::own_folder::moved(path))),
-            Sought::Glob(glob) => glob.add_to(&mut state.globs)?,
+            Sought::Glob(glob) => {
+                root.misses.uncompared.lock().insert(source_of(glob.key()), glob.clone());
+                glob.add_to(&mut state.globs)?
+            }
         };
         let known = state.looks.len(key)?;
         state.looks.set_from(key, known, &[&[self.look.len() as u64], &self.look[..]].concat());

@@ -19,6 +19,10 @@ pub fn save_again(path: &Path, from: u64) -> io::Result<()> {
 pub fn write_again(path: &Path, from: u64) -> io::Result<Option<File>> {
     let Ok(file) = File::options().read(true).write(true).open(path) else { return Ok(None) };
     let len = file.metadata()?.len();
+    if from < len {
+        // The system keeps a file's old write error for the next sync, which would take it for this write's.
+        _ = file.sync_data();
+    }
     for offset in (from..len).step_by(BLOCK_BYTES) {
         write_at(&file, offset, &read_at(&file, offset, BLOCK_BYTES)?)?;
     }

@@ -1,6 +1,7 @@
 //! Serves the locators that a command is given as its `mounted` files.
 
 use crate::store::Store;
+use bytes::Bytes;
 use offshoot_graph::objects::{BodyParser, BodyPart, Check, CheckSought, ObjectRange, ObjectRead, Objects, ReadError};
 use offshoot_s3::{Comparison, Task};
 use offshoot_state::error::Error;
@@ -22,14 +23,11 @@ impl Objects for Store {
     }
 
     fn read(self: Arc<Self>, range: ObjectRange) -> ObjectRead {
-        Box::pin(async move {
-            let url = range.url.clone();
-            match async { Task::spawn(reach::read(self, range))?.await }.await {
-                Ok(Some(data)) => Ok(data),
-                Ok(None) => changed(url).map_err(|fault| ReadError::Changed(message(fault))),
-                Err(fault) => Err(read_error(fault)),
-            }
-        })
+        read(range.url.clone(), reach::read(self, range))
+    }
+
+    fn read_to_check(self: Arc<Self>, range: ObjectRange) -> ObjectRead {
+        read(range.url.clone(), reach::read_to_compare(self, range))
     }
 
     fn check(self: Arc<Self>, range: ObjectRange) -> CheckSought {
@@ -39,6 +37,16 @@ impl Objects for Store {
             Ok(checksum.map(|checksum| Box::new(Comparing(checksum.compare())) as Box<dyn Check>))
         })
     }
+}
+
+fn read(url: String, work: impl Future<Output = Result<Option<Bytes>, Fault>> + Send + 'static) -> ObjectRead {
+    Box::pin(async move {
+        match async { Task::spawn(work)?.await }.await {
+            Ok(Some(data)) => Ok(data),
+            Ok(None) => changed(url).map_err(|fault| ReadError::Changed(message(fault))),
+            Err(fault) => Err(read_error(fault)),
+        }
+    })
 }
 
 struct Comparing(Comparison);

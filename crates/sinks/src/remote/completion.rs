@@ -139,7 +139,8 @@ impl Completion {
         (from, to): (&SinkState, &SinkState),
         mut work: impl FnMut(&Staged, String) -> Result<()>,
     ) -> Result<()> {
-        let mut work = |it: &Staged| it.upload(&self.target)?.map_or(Ok(()), |upload| work(it, upload.object.to_string()));
+        let mut work =
+            |it: &Staged| it.upload(&self.target)?.map_or(Ok(()), |upload| work(it, upload.object.to_string()));
         let read = |place| batch::read(root, &place);
         to.uploads.visit(read, &self.target, from.files(), |batch| batch.iter().try_for_each(&mut work))
     }

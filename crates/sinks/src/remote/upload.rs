@@ -174,7 +174,8 @@ impl Uploader {
             }
             // On another engine, a sink may start from a state before the root's, which passes over what it has completed.
             // And equal files share one offer, which goes with the first's completion.
-            let staged = Staged { index, key: object.key().into(), id: "completed".into(), content, ..Staged::default() };
+            let staged =
+                Staged { index, key: object.key().into(), id: "completed".into(), content, ..Staged::default() };
             if is_needless(&store, &first, &staged).await? { Ok(staged) } else { Err(Fault::StaleState) }
         })
     }

@@ -225,7 +225,18 @@ impl ObjectListing {
         while self.window.len() < keys
             && let Some(listed) = self.listed.next().await
         {
-            let Listed::Object { object, etag, len } = listed? else { continue };
+            let (object, etag, len) = match listed? {
+                Listed::Object { object, etag, len } => (object, etag, len),
+                Listed::Odd { key, .. }
+                    if self.takes(key.strip_prefix(&self.base.prefix()).unwrap_or_default(), false).await? =>
+                {
+                    let (bucket, key) = (self.base.bucket(), key.escape_debug());
+                    return fail(format!(
+                        "can't read `s3://{bucket}/{key}`: its key has a control character. `exclude` it"
+                    ));
+                }
+                _ => continue,
+            };
             let path = object.key().strip_prefix(&self.base.prefix()).unwrap_or_default();
             path.clone_into(&mut self.last_listed);
             self.glob.check_readings(path.as_bytes(), &mut self.left_out).or_else(fail)?;
@@ -267,7 +278,7 @@ impl ObjectListing {
             let inner = self.base.below(folder)?;
             let mut beside = inner.parent().list_level(folder.rsplit('/').next().unwrap_or(folder));
             while let Some(entry) = beside.next().await.transpose()? {
-                match entry.object().key() {
+                match entry.key() {
                     key if key == inner.key() => {}
                     key if goes_on(key, inner.key(), ..b'/') => return Ok(true),
                     _ => break,

@@ -46,7 +46,10 @@ fn search_in(folder: Object, parts: Arc<[String]>, at: usize, by_level: bool) ->
             Listed::Folder(inner) if takes_folders && name_fits(&inner) || inner.key() == spelt_out => {
                 search_in(inner, parts.clone(), at + 1, by_level)
             }
-            Listed::Object { .. } if takes_objects => stream::iter([Ok(entry)]).boxed(),
+            Listed::Odd { key, is_folder: true, .. } if takes_folders => below_odd(&folder, &key),
+            Listed::Object { .. } | Listed::Odd { is_folder: false, .. } if takes_objects => {
+                stream::iter([Ok(entry)]).boxed()
+            }
             _ => stream::empty().boxed(),
         };
         // The first pages of several folders are asked for at once.
@@ -66,8 +69,15 @@ async fn unless_only_it_is_open(named: Option<Object>, refusal: Error) -> Result
     }
 }
 
+/// The glob decides whether it matters that these can't be read.
+fn below_odd(folder: &Object, key: &str) -> Found {
+    folder.list_tree(&format!("{}/", key.strip_prefix(&folder.prefix()).unwrap_or(key)))
+}
+
 fn walk(folder: &Object) -> Found {
-    let descend = |entry| match entry {
+    let outer = folder.clone();
+    let descend = move |entry| match entry {
+        Listed::Odd { key, is_folder: true, .. } => below_odd(&outer, &key),
         Listed::Folder(inner) if inner.key().is_empty() => stream::iter([Err(Error::other(format!(
             "a key in `{inner}` starts with `/`, so it can't be a file's path"
         )))])

@@ -1,6 +1,7 @@
 //! What each source was like when the run first read it.
 
 use super::pattern::is_optional;
+use super::starts::Starts;
 use crate::encoding::key_of;
 use crate::error::{Result, outdated};
 use crate::footprint::{Paths, Read};
@@ -10,7 +11,7 @@ use crate::table::Table;
 use bytes::Bytes;
 use offshoot_os::path_bytes;
 use offshoot_treatment::Start;
-use parking_lot::{MappedMutexGuard, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::Path;
@@ -28,6 +29,7 @@ pub struct Identities {
     counts: HashMap<u64, u64>,
     /// By the ids of their snapshots.
     pub calls: HashMap<u64, super::call::SnapshotCall>,
+    pub(super) starts: Mutex<Starts>,
     /// Whether any of `files` is [`MISSING`].
     has_missing: bool,
     /// Whether these are `finally`'s. No output rests on them, so they aren't journalled. It may look again for what its
@@ -56,6 +58,7 @@ impl Identities {
             matches,
             counts: HashMap::new(),
             calls: HashMap::new(),
+            starts: Starts::new(state_folder).into(),
             has_missing: false,
             is_cleaning_up: false,
             clean_up: None,
@@ -68,7 +71,7 @@ impl Identities {
 
     /// Journals a fact about a source, for later roots to hold it to.
     pub fn append(&self, journal: &Journal, entry: &Entry) -> Result<()> {
-        if self.is_cleaning_up { Ok(()) } else { journal.append(entry) }
+        if self.is_cleaning_up { Ok(()) } else { self.starts.lock().add(entry).and_then(|()| journal.append(entry)) }
     }
 
     pub fn recall(&mut self, entry: &Entry) {
@@ -225,8 +228,8 @@ impl Look {
     /// Journals it, and gives what its step first found. Fails if the run has seen otherwise.
     pub fn note(&self, root: &Root) -> Result<u64> {
         let first = root.sources().note_look(&root.journal, self)?;
-        if self.is_glob && self.source.is_some() {
-            super::unmatched::check_earlier_reads_if_rested(root)?;
+        if let Some(source) = self.source.filter(|_| self.is_glob) {
+            super::unmatched::check_finding(root, source)?;
         }
         Ok(first)
     }

@@ -5,5 +5,6 @@ pub mod globs;
 pub mod identities;
 pub mod pattern;
 pub mod relinked;
+mod starts;
 pub mod unmatched;
 pub mod ways;

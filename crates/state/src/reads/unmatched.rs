@@ -1,23 +1,20 @@
 //! Once a `try` has found that nothing matches a glob, the run may read nothing that does, by any name or glob.
 //!
-//! A later read is compared as it starts. The earlier ones are only in the journal, so they are compared in one pass
-//! with all such globs: at a finding, as often as that is cheap, and before the run succeeds.
+//! A later read is compared as it starts. The earlier ones are only in the journal, so a finding passes over that, unless
+//! none of them starts as its glob does.
 
 use super::identities::came_or_went;
+use super::starts::for_each_read;
 use super::ways::{unfollowed, ways_to};
+use crate::claims::Globs;
 use crate::encoding::key_of;
 use crate::error::Result;
 use crate::footprint::visit;
 use crate::journal::Entry;
 use crate::own_folder::moved;
-use crate::remote::facts::Fact;
 use crate::root::Root;
 use offshoot_os::path_bytes;
 use std::path::Path;
-use std::time::Instant;
-
-/// After a pass, a finding starts no other for this many times as long.
-const REST_RATIO: u32 = 20;
 
 /// The key of the identity that says so, for a glob's own key.
 pub fn source_of(glob: u64) -> u64 {
@@ -54,31 +51,42 @@ pub fn note_ways(root: &Root, path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Call it when a glob has matched nothing.
-pub fn check_earlier_reads_if_rested(root: &Root) -> Result<()> {
-    let Some(mut next_pass) = root.misses.next_pass.try_lock() else { return Ok(()) };
-    let start = Instant::now();
-    if start >= *next_pass {
-        check_earlier_reads(root)?;
-        *next_pass = Instant::now() + start.elapsed() * REST_RATIO;
+/// Call it when a glob has matched nothing, before anything acts on that. `source` is from [`source_of`].
+pub fn check_finding(root: &Root, source: u64) -> Result<()> {
+    let noted = root.misses.uncompared.lock().get(&source).cloned();
+    let Some(noted) = noted.filter(|_| !root.sources().is_cleaning_up) else { return Ok(()) };
+    let (mut alone, base) = (Globs::default(), moved(&noted.base));
+    noted.add_to(&mut alone)?;
+    let start = [path_bytes(&base.join("")), noted.pattern.to_glob()?.fixed_start()].concat();
+    let may_match = root.identities.lock().starts.lock().has(&start)?;
+    if may_match != Some(false) {
+        visit(root, |entry| {
+            if may_match.is_none() {
+                root.identities.lock().starts.lock().add(entry)?;
+            }
+            for_each_read(entry, |path, links| {
+                let is_match =
+                    path_bytes(path).starts_with(&start) && alone.matching_through(path, links).next().is_some();
+                if is_match { check_earlier_read(root, path, links) } else { Ok(()) }
+            })
+        })?;
+        root.identities.lock().starts.lock().note_whole(&start);
     }
+    root.misses.uncompared.lock().remove(&source);
     Ok(())
 }
 
+/// For a success. A read that began beside a finding may have been in neither comparison.
 pub fn check_earlier_reads(root: &Root) -> Result<()> {
     if !root.misses.has_globs() || !root.identities.lock().has_missing() {
         return Ok(());
     }
-    let check = |path: &Path, links: &[usize]| {
-        // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
-        let is_spelling = || links.is_empty() && path.is_absolute() && unfollowed(path).as_deref() != Some(path);
-        let has_gone = is_unmatched(root, path, links)? && !is_spelling();
-        if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
-    };
-    visit(root, |entry| match entry {
-        Entry::Read(paths) => paths.iter().try_for_each(|(path, _)| check(&path, &[])),
-        Entry::Remote(Fact::Read(objects)) => objects.iter().try_for_each(|(name, _)| check(&name, &[])),
-        Entry::Way { path, links } => check(&moved(path), links),
-        _ => Ok(()),
-    })
+    visit(root, |entry| for_each_read(entry, |path, links| check_earlier_read(root, path, links)))
+}
+
+fn check_earlier_read(root: &Root, path: &Path, links: &[usize]) -> Result<()> {
+    // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
+    let is_spelling = || links.is_empty() && path.is_absolute() && unfollowed(path).as_deref() != Some(path);
+    let has_gone = is_unmatched(root, path, links)? && !is_spelling();
+    if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
 }

@@ -124,7 +124,7 @@ impl Download {
             let whole_len = (!self.is_piece).then_some(self.len);
             let (object, etag, is_compared) = (self.object.clone(), self.etag.clone(), self.is_compared());
             self.ahead.push_back(Task::spawn(async move {
-                fetch(&object, etag, whole_len, range, is_compared).await?.map_or_else(|| changed(object), Ok)
+                fetch(&object, etag, whole_len, range, |_| is_compared).await?.map_or_else(|| changed(object), Ok)
             })?);
         }
         Ok(())
@@ -227,15 +227,15 @@ pub async fn fetch_version(
     len: Option<u64>,
     range: Range<u64>,
 ) -> Result<Option<(Metadata, Bytes)>> {
-    fetch(object, etag, len, range, ready(false)).await
+    fetch(object, etag, len, range, |_| ready(false)).await
 }
 
-async fn fetch(
+pub(super) async fn fetch<F: Future<Output = bool>>(
     object: &Object,
     etag: Option<String>,
     len: Option<u64>,
     range: Range<u64>,
-    is_compared_later: impl Future<Output = bool>,
+    is_compared_later: impl FnOnce(u64) -> F,
 ) -> Result<Option<(Metadata, Bytes)>> {
     // Not every store heeds `If-Match`.
     let is_same = |head: &Head| len.is_none_or(|len| head.len == len) && head.has_etag(etag.as_deref());

@@ -3,7 +3,7 @@
 //! The program didn't ask for `_fetch` and `_stage` to run here, so they mustn't fail for it. Whatever goes wrong sends
 //! them to the root, whose answer counts.
 
-use super::download::fetch_version;
+use super::download::{fetch, fetch_version};
 use super::questions::{Question, ask, ask_for};
 use super::wait;
 use crate::access::Access;
@@ -25,6 +25,7 @@ const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(120);
 /// A run may compute a folder for each item.
 const WRITABLE_MAX: usize = 256;
+const VERSIONS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Reach {
@@ -98,6 +99,11 @@ pub async fn read(store: Arc<dyn Access>, part: ObjectRange) -> Result<Option<By
     here_or_on_root(store, part, read_here, Question::Range).await
 }
 
+/// The same for a caller that goes on to compare each object that it has read in several ranges with its [`checksum`].
+pub async fn read_to_compare(store: Arc<dyn Access>, part: ObjectRange) -> Result<Option<Bytes>> {
+    here_or_on_root(store, part, read_here_to_compare, Question::Range).await
+}
+
 /// The store's, if the range is a whole object.
 pub async fn checksum(store: Arc<dyn Access>, part: ObjectRange) -> Result<Option<Checksum>> {
     if part.range.start > 0 { Ok(None) } else { here_or_on_root(store, part, checksum_here, Question::Checksum).await }
@@ -128,6 +134,27 @@ pub async fn checksum_here(ObjectRange { url, etag, range }: ObjectRange) -> Res
 pub async fn read_here(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Bytes>> {
     check_allowed(&url)?;
     Ok(fetch_version(&Object::parse(url)?, etag, None, range).await?.map(|(_, data)| data))
+}
+
+async fn read_here_to_compare(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Bytes>> {
+    /// Whether each version has a checksum.
+    static KNOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+    check_allowed(&url)?;
+    let (object, key, size) = (Object::parse(&url)?, key_of(&(&url, &etag)), range.end - range.start);
+    let (asked, wanted) = (object.clone(), etag.clone());
+    let is_compared = move |len| async move {
+        let known = if size < len { KNOWN.lock().get(&key).copied() } else { Some(false) };
+        if let Some(known) = known {
+            return known;
+        }
+        let has_checksum = matches!(asked.checksum(wanted.as_deref(), len).await, Ok(Some(_)));
+        let mut known = KNOWN.lock();
+        if known.len() == VERSIONS_MAX {
+            known.clear();
+        }
+        *known.entry(key).or_insert(has_checksum)
+    };
+    Ok(fetch(&object, etag, None, range, is_compared).await?.map(|(_, data)| data))
 }
 
 pub fn check_allowed(url: &str) -> Result<()> {

@@ -48,6 +48,13 @@ impl Engine {
         Store::open(state, observer).map(|(store, recovered)| (Self::with(store, events), recovered))
     }
 
+    /// As `resume --again NAME`.
+    pub fn resume_again(state: &Path, name: &str) -> Self {
+        let ((observer, events), again) = (observer(), vec![name.into()]);
+        let opened = Store::open_if(state, observer, Default::default(), again, &|| Ok(()), &|_| None, &mut |_| {});
+        Self::with(opened.unwrap().0, events)
+    }
+
     pub fn detached() -> Self {
         Self::with(Store::detached(), Arc::default())
     }

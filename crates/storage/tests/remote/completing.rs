@@ -132,7 +132,7 @@ fn records_after_a_slow_completion(meanwhile: impl FnOnce(&Engine), check: impl 
         let (engine, _) = Engine::resume(base.path());
         engine.store.append(b"progress", false).unwrap();
         meanwhile(&engine);
-        assert_fails(engine.save("write", 1, "s3://test/a", &data(b"other")), "of two attempts");
+        engine.stage("write", 1, "s3://test/a", &data(b"other")).unwrap();
         assert!(engine.read("read", &["s3://test/later"]).is_err());
         drop(engine);
         let records = Engine::resume(base.path()).1.records;

@@ -154,6 +154,35 @@ fn a_root_that_stood_still_at_any_request_brings_no_removed_file_back() {
     });
 }
 
+/// The paused root's commit shows `second`, and removes `first`, whose name then comes again.
+#[test]
+#[ignore = "needs `weed`, from SeaweedFS, on PATH"]
+fn a_name_is_closed_only_while_its_removal_may_be_on_its_way_and_until_the_user_opens_it() {
+    with_gated_bucket(|gate| {
+        for (number, request) in REQUESTS.iter().map(Some).chain([None]).enumerate() {
+            let (base, place) = (tempdir().unwrap(), Prefix(format!("reused-{number}")));
+            let (state, first) = (format!("s3://test/reused-state-{number}"), format!("{}/first", place.url()));
+            let old = Engine::create_at(state.as_ref(), base.path());
+            let mut sink = retaining(&old, &place, "1", None);
+            show(&old, &mut sink, &file("first", b"1")).unwrap();
+            sink.feed(&file("second", b"2")).unwrap();
+            let second = sink.state();
+            let carry_on = || {
+                let new = Engine::resume_at(state.as_ref()).unwrap().0;
+                let shown = show(&new, &mut retaining(&new, &place, "1", Some(&second)), &file("first", b"3"));
+                if request.is_some() { shown.unwrap() } else { assert_fails(shown, &format!("--again '{first}'")) }
+            };
+            let held = request.map_or(format!("DELETE /test/{}/first", place.0), |it| format!("/second{it}"));
+            while_held_at(gate, &held, || _ = old.commit(&second), carry_on);
+            if request.is_none() {
+                assert_fails(Engine::resume_at(state.as_ref()).map(drop), "may still arrive");
+                Engine::resume_again(state.as_ref(), &first);
+            }
+            assert_eq!((place.names(), place.get("first").unwrap()), (vec!["first".into()], "3".into()), "at {held}");
+        }
+    });
+}
+
 /// The paused root waits for another run's lock on the file's name, with its version staged.
 #[test]
 #[cfg(target_os = "linux")]

@@ -169,6 +169,7 @@ fn a_file_that_has_gone_is_noticed_among_many_missed_globs() {
             range(200) | each(n => try { read_files("in/{n}.*") | count() }.ok) | count() | to_json() | write("out")
         } }"#;
     folder.start_body(body, "").ends("failed").assert_says("199.a` has changed");
+    assert!(!folder.has("out"), "it has acted on the finding");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod retries;
 mod rights;
 mod staging;
 mod stores;
+mod taken_objects;
 mod urls;
 
 use std::io::{BufRead, BufReader, Read};

@@ -366,7 +366,7 @@ fn a_sink_that_gets_further_bears_any_number_of_losses() {
 }
 
 #[test]
-fn an_object_whose_metadata_seaweed_has_dropped_fails_the_run_and_is_written_again() {
+fn an_object_whose_metadata_the_store_has_dropped_fails_the_run_and_is_written_again() {
     let body = r#"exec(["seq", "0", "9000"]) | file("0", executable: true) | write_files("s3://test/out")"#;
     // An object gets its stamp only as it is completed, and not from the first upload.
     let withheld = Mutex::default();
@@ -378,8 +378,7 @@ fn an_object_whose_metadata_seaweed_has_dropped_fails_the_run_and_is_written_aga
         } else if request.starts_with("POST") && query(request, "uploadId").is_some_and(|id| id != "1") {
             bucket.stamps = std::mem::take(&mut *withheld.lock().unwrap());
         }
-        let (status, body) = bucket.answer(request, body);
-        (format!("{status}\r\nserver: SeaweedFS"), body)
+        bucket.answer(request, body)
     });
     rig.assert_exits("run p.flow --state state", 1);
     assert_has_counts(&rig, 1);

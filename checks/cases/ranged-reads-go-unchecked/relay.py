@@ -1,4 +1,7 @@
-"""Passes port 9001 on to port 9000. While the file `armed` exists, it changes one byte of the next answer with `amount=100`, and removes that file."""
+"""Passes port 9001 on to port 9000, and lists the lengths of the answers' pieces in the file `lengths`.
+
+While the file `armed` exists, it changes one byte of the next answer with `amount=100`, and removes that file.
+"""
 
 import asyncio
 import os
@@ -9,6 +12,9 @@ async def pass_on(reader, writer, is_answer):
         if is_answer and b"amount=100" in data and os.path.exists("armed"):
             os.remove("armed")
             data = data.replace(b"amount=100", b"amount=900", 1)
+        if is_answer:
+            with open("lengths", "a") as lengths:
+                print(len(data), file=lengths)
         writer.write(data)
         await writer.drain()
     writer.close()

@@ -1,1 +1,0 @@
-../../../cases/live-output-lost-after-s3-commit-fails/gate.py
