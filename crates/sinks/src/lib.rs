@@ -25,6 +25,7 @@ mod repeats;
 pub mod rivals;
 pub mod rolling;
 pub mod root;
+mod seats;
 mod shape;
 pub mod sink;
 mod spellings;

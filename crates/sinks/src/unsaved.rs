@@ -10,15 +10,18 @@ use crate::tree::MANIFEST;
 use offshoot_os::{forget_cached, path_from_bytes};
 use offshoot_state::error::{Context, Result};
 use offshoot_state::journal::OpenSink;
-use offshoot_state::resaving::write_again;
+use offshoot_state::resaving::{clear_old_error, write_again};
 use offshoot_state::sink_state::Kind;
 use offshoot_state::staging::{Label, LockedFile, Purpose, Segments};
-use offshoot_state::syncs::{Syncs, folder_of};
+use offshoot_state::syncs::{Syncs, folder_of, in_parallel};
 use offshoot_state::watches::{watch_disk_of, watch_file};
 use std::path::{Path, PathBuf};
 
+const WAITING_FILES_MAX: usize = 1024;
+
 /// Saves what sinks have staged beyond their acknowledged states.
 pub fn save_staged_again<'a>(root: &SinkRoot, sinks: impl Iterator<Item = &'a OpenSink> + Clone) -> Result<()> {
+    clear_old_errors(root, sinks.clone())?;
     let mut syncs = Syncs::default();
     for sink in sinks.clone() {
         visit_staged(root, sink, |path, from| {
@@ -34,6 +37,23 @@ pub fn save_staged_again<'a>(root: &SinkRoot, sinks: impl Iterator<Item = &'a Op
             Ok(())
         })
     })
+}
+
+fn clear_old_errors<'a>(root: &SinkRoot, mut sinks: impl Iterator<Item = &'a OpenSink>) -> Result<()> {
+    let clear = |files: Vec<(PathBuf, u64)>| {
+        in_parallel(&files, |(path, from)| {
+            clear_old_error(path, *from);
+            Ok(())
+        })
+    };
+    let mut waiting = Vec::new();
+    sinks.try_for_each(|sink| {
+        visit_staged(root, sink, |path, from| {
+            waiting.push((path.into(), from));
+            if waiting.len() < WAITING_FILES_MAX { Ok(()) } else { clear(std::mem::take(&mut waiting)) }
+        })
+    })?;
+    clear(waiting)
 }
 
 /// Gives `visit` each of a sink's files, with how much of it is acknowledged. Those that another root holds are its own.

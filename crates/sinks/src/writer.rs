@@ -2,6 +2,7 @@
 
 use crate::rolling::version_pieces;
 use crate::root::{SinkAccess, SinkRoot};
+use crate::seats::Seat;
 use crate::sink::{SharedSink, Sinks};
 use crate::tally::Tally;
 use bytes::Bytes;
@@ -52,6 +53,7 @@ pub fn start(store: &Arc<dyn SinkAccess>, kind: Kind, start: Start) -> Result<Bo
         sink,
         generation: start.generation,
         bid: None,
+        seat: None,
         state,
         tally,
         behind: None,
@@ -74,6 +76,10 @@ pub fn start(store: &Arc<dyn SinkAccess>, kind: Kind, start: Start) -> Result<Bo
         if !waits_for_others {
             sink.appear(root)?;
         }
+        writer.seat = Seat::try_take();
+        if writer.lacks_seat() {
+            sink.pause(writer.generation);
+        }
     }
     writer.catch_up()?;
     Ok(Box::new(writer))
@@ -85,6 +91,7 @@ struct Writer {
     sink: Option<SharedSink>,
     generation: u64,
     bid: Option<Bid>,
+    seat: Option<Seat>,
     state: SinkState,
     /// It is saved behind the state, where a commit passes over it.
     tally: Option<Tally>,
@@ -102,6 +109,11 @@ struct Writer {
 impl Writer {
     fn takes_versions(&self) -> bool {
         matches!(self.state.kind, Kind::Rolling(Roll { retain: None, .. }))
+    }
+
+    /// Its files are then closed between pieces.
+    fn lacks_seat(&self) -> bool {
+        self.seat.is_none() && matches!(self.state.kind, Kind::File | Kind::Append | Kind::Tree)
     }
 
     fn catch_up(&mut self) -> Result<()> {
@@ -154,8 +166,16 @@ impl Writer {
         let mut sink = shared.lock();
         sink.check_generation(self.generation)?;
         self.bid.map_or(Ok(()), |bid| sink.check_bid(root, bid))?;
+        if self.lacks_seat() {
+            // It fails unless they still hold what was staged.
+            sink.rewind(root, &self.state)?;
+            self.seat = Seat::try_take();
+        }
         let logged_before = self.state.log.len;
         self.has_unwritten_files = sink.stage(root, &mut self.state, self.was_saved.take(), piece.as_ref())?;
+        if self.lacks_seat() {
+            sink.pause(self.generation);
+        }
         drop(sink);
         if self.is_spare {
             root.folder.quota.excuse(self.state.id, self.state.log.len);

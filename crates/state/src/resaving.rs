@@ -8,6 +8,7 @@ use std::path::Path;
 
 /// Saves one file from this offset on.
 pub fn save_again(path: &Path, from: u64) -> io::Result<()> {
+    clear_old_error(path, from);
     if let Some(file) = write_again(path, from)? {
         file.sync_data()?;
         forget_cached(path);
@@ -15,14 +16,17 @@ pub fn save_again(path: &Path, from: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Call it before [`write_again`]. The system keeps a file's write error for the next sync, which would take it for its own.
+pub fn clear_old_error(path: &Path, from: u64) {
+    if path.metadata().is_ok_and(|file| from < file.len()) {
+        _ = File::options().write(true).open(path).and_then(|file| file.sync_data());
+    }
+}
+
 /// Gives the file, if it had anything there. One that can't be opened is left for whoever needs it to report.
 pub fn write_again(path: &Path, from: u64) -> io::Result<Option<File>> {
     let Ok(file) = File::options().read(true).write(true).open(path) else { return Ok(None) };
     let len = file.metadata()?.len();
-    if from < len {
-        // The system keeps a file's old write error for the next sync, which would take it for this write's.
-        _ = file.sync_data();
-    }
     for offset in (from..len).step_by(BLOCK_BYTES) {
         write_at(&file, offset, &read_at(&file, offset, BLOCK_BYTES)?)?;
     }
