@@ -1,9 +1,8 @@
 # old-write-error-fails-resumes
 
-Status: open
+Status: fixed
 Class: B
 Group: 22
-Summary: The disk fails a tree's write-back for a moment, and the run rightly ends. The disk is well again, but one `resume` after another fails with that old error.
 
 - **Found by** a model.
 - **How it showed.** The disk fails a tree's write-back for a moment, and the run rightly ends. The disk is well again, but
@@ -12,6 +11,6 @@ Summary: The disk fails a tree's write-back for a moment, and the run rightly en
   files again, and takes that old error for a failure of its own sync (crates/sinks/src/unsaved.rs:48). Each of 16 threads
   stops at its first error (syncs.rs:168), so a root clears only 16 files.
 - **Elsewhere.** `save_again` (unsaved.rs:22), for the journal, where `resume` exits 2, which says that nothing ran.
-- **Tried.** Nothing yet.
-- **A fix to try.** in `write_again`, sync each file once before writing it, and ignore that result.
-- **Test.** `checks/open-bugs/tests/old-write-error-fails-resumes`, which is expected to fail.
+- **Fix.** A new root syncs each unsaved file once before it writes that again, and ignores the result.
+- **Cost.** One more sync for each such file, 16 at a time.
+- **Test.** `checks/cases/old-write-error-fails-resumes`.

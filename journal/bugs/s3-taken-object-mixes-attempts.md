@@ -6,10 +6,6 @@ Status: fixed
 - **How it showed:** A root died before it had noted a completion, and a reader took that object away. `resume` ran the command
   again, and the reader got files of two attempts, with exit 0.
 - **Cause:** An upload that had gone with no object in its place was taken to have been dropped by the store.
-- **Fix:** Such an object may have appeared, so the replay must give the same bytes for it, or the run ends as `diverged`. That
-  is waived once a live root of the run has seen the store drop an upload at its completion. The same bytes are written again,
-  which is [s3-taken-object-made-twice](s3-taken-object-made-twice.md).
-- **Test:** `an_object_that_may_have_been_taken_as_its_root_died_is_not_made_with_other_bytes`
-  (crates/cli/tests/runs/transfers/completions.rs).
-- **Cost:** If a root ends during a completion, the store then drops that upload, and the step doesn't repeat and wasn't
-  settled, a new run is needed.
+- **Fix:** Such an object may have appeared, so `resume` asks before it makes that again: [the rule](../rule-objects.md). Up to 0.5.0 the replay had to give the same bytes.
+- **Test:** `an_object_that_may_have_been_taken_is_not_made_again_unasked_and_may_yet_turn_up`
+  (crates/cli/tests/runs/transfers/taken_objects.rs).

@@ -1,6 +1,7 @@
 """Passes port 9001 on to port 9000, and lists the lengths of the answers' pieces in the file `lengths`.
 
-While the file `armed` exists, it changes one byte of the next answer with `amount=100`, and removes that file.
+While the file `armed` exists, it changes one byte of the next answer with `amount=100`, and removes that file,
+unless there is one called `always`.
 """
 
 import asyncio
@@ -10,7 +11,8 @@ import os
 async def pass_on(reader, writer, is_answer):
     while data := await reader.read(1 << 16):
         if is_answer and b"amount=100" in data and os.path.exists("armed"):
-            os.remove("armed")
+            if not os.path.exists("always"):
+                os.remove("armed")
             data = data.replace(b"amount=100", b"amount=900", 1)
         if is_answer:
             with open("lengths", "a") as lengths:

@@ -1,0 +1,1 @@
+../../../cases/ranged-reads-go-unchecked/relay.py
