@@ -1,0 +1,16 @@
+#!/bin/bash
+# Each `append` keeps its output locked, so an `each` that is wider than the limit of descriptors ends as `over_limit`.
+. "$(dirname "$0")/../lib.sh"
+try() {  # STEPS NAME
+    cat > p.flow <<F
+treatment main() {
+    let footer = sh('''until [ -e "$W/go" ]; do sleep .1; done; echo end''')
+    range(300) | each(n => concat(bytes("{n} "), footer.stdout) | $1, width: 300)
+}
+F
+    rm -rf go out state; bg sh -c 'ulimit -n 256; exec "$@"' - "$OFFSHOOT" run -q p.flow --state state 2> log
+    until_ '[ -e state/events.jsonl ] && [ $(grep output_progress state/events.jsonl | grep -o "out/[0-9]*" | sort -u | wc -l) = 300 ] || ! kill -0 $LAST'
+    touch go; wait $LAST || { echo "expected exit 0 from $1; got: $(head -n 1 log)"; exit 1; }
+    for n in $(seq 0 299); do [ "$(< out/$n$2)" = "$n end" ] || { echo "out/$n$2 is wrong after $1"; exit 1; }; done
+}
+try 'append("out/{n}")' ''
