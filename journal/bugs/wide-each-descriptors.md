@@ -9,5 +9,5 @@ Group: 22
   in each item ends as `over_limit`, where it could just take longer.
 - **Likely cause.** crates/sinks/src/file.rs. A waiting sink keeps its staging file open.
 - **Elsewhere.** none seen. Sources were mended.
-- **Fix.** Of `write` and `write_files`, only an eighth as many as there are descriptors keep their files open. The others open and check them for each piece (`crates/sinks/src/seats.rs`). `append` is [left](wide-each-appends-descriptors.md).
+- **Fix.** Only an eighth as many sinks as there are descriptors keep their files open. The others open and check them for each piece (`crates/sinks/src/seats.rs`).
 - **Test.** `checks/cases/wide-each-descriptors`.

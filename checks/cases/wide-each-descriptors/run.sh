@@ -14,4 +14,5 @@ F
     for n in $(seq 0 299); do [ "$(< out/$n$2)" = "$n end" ] || { echo "out/$n$2 is wrong after $1"; exit 1; }; done
 }
 try 'write("out/{n}")' ''
+try 'append("out/{n}")' ''
 try 'file("a") | write_files("out/{n}")' /a

@@ -248,6 +248,8 @@ impl Publisher for GrowingFile {
             self.compare(root, &file.0, len, from, to)?;
         }
         self.is_compared = true;
+        // A commit may have more sinks than there are descriptors.
+        self.pause();
         Ok(())
     }
 
@@ -303,6 +305,7 @@ impl Publisher for GrowingFile {
                 write_at(&file.0, offset, block).cant("write", path)
             })
         })?;
+        self.pause();
         if to.complete {
             Label { owner: self.id, acknowledged: to.received.len }.attach(root, &file.0);
         }

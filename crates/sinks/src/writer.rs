@@ -113,7 +113,7 @@ impl Writer {
 
     /// Its files are then closed between pieces.
     fn lacks_seat(&self) -> bool {
-        self.seat.is_none() && matches!(self.state.kind, Kind::File | Kind::Tree)
+        self.seat.is_none() && matches!(self.state.kind, Kind::File | Kind::Append | Kind::Tree)
     }
 
     fn catch_up(&mut self) -> Result<()> {
