@@ -20,13 +20,14 @@ mod store;
 
 pub use backed_up::{BackedUpBodies, BackedUpOutputs};
 pub use builtins::register;
-pub use copies::is_copied_state;
+pub use copies::{Origin, is_copied_state};
 pub use leftovers::{discard_staging, is_unborn, remove_pieces};
 pub use offshoot_sinks::own_stdout::{
     OWN_STDOUT_VARIABLE, first_offset as own_stdout_start, mend_own_stdout, restart_own_stdout,
 };
 pub use offshoot_sinks::piped::{PipeReader, hand_pipe_over};
 pub use offshoot_sources::git::remote as git;
+pub use offshoot_sources::intake::InputAnswers;
 pub use offshoot_state::enclosure::Remark;
 pub use offshoot_state::error::Error;
 pub use offshoot_state::error::fault_behind;
