@@ -52,10 +52,15 @@ impl Store {
     /// root keeps its local folder, but loses one in object storage, where nothing says whether it is alive.
     pub fn open(dir: &Path, observer: Observer) -> Result<(Arc<Self>, Recovered), Error> {
         let mut records = Vec::new();
-        let (store, run) =
-            Self::open_if(dir, observer, PipeReader::default(), &|| Ok(()), &|_| Some(Vec::new()), &mut |record| {
-                records.push(record.to_vec())
-            })?;
+        let (store, run) = Self::open_if(
+            dir,
+            observer,
+            PipeReader::default(),
+            Vec::new(),
+            &|| Ok(()),
+            &|_| Some(Vec::new()),
+            &mut |record| records.push(record.to_vec()),
+        )?;
         Ok((store, Recovered { run, records }))
     }
 
@@ -66,6 +71,7 @@ impl Store {
         dir: &Path,
         observer: Observer,
         reader: PipeReader,
+        again: Vec<String>,
         may_take_over: MayTakeOver,
         without_progress: WithoutProgress,
         take_record: TakeRecord,
@@ -85,6 +91,7 @@ impl Store {
             ));
         }
         let mut run = Recalled::read(take_folder(dir, may_take_over)?, observer)?;
+        run.root.again = again;
         let is_a_copy = reader.exists && seal::is_a_copy(&run.root)?;
         check_stdout_offset(&run.root, &run.summary, reader.offset, is_a_copy, true)?;
         let known = Entry::Piped(reader.offset.unwrap_or(0), Piping::Resting);

@@ -130,6 +130,7 @@ pub fn resume(
         Successor::new(state, returned.time_left().or(given.parse()?.timeout), compile)?;
     successor.returns_after = returned.returns_after;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
+    successor.again.clone_from(&again);
     let is_empty = empty_stdin || briefing.is_some();
     successor.input = offshoot_storage::InputAnswers { is_empty, is_saved: saved_stdin, compares_pipe: compare_stdin };
     // Another root may have ended just before this one had the lock.

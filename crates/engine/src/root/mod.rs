@@ -213,6 +213,8 @@ pub struct Successor {
     must_announce: bool,
     _downloads: KeptDownloads,
     pub pipe_reader: offshoot_storage::PipeReader,
+    /// As `resume --again`.
+    pub again: Vec<String>,
     pub input: offshoot_storage::InputAnswers,
     /// The incarnation that has asked for this root by [`Finish::Return`]. It replaces no later one.
     pub returns_after: Option<u32>,
@@ -241,6 +243,7 @@ impl Successor {
                 must_announce: record.announces_take_overs,
                 _downloads,
                 pipe_reader: Default::default(),
+                again: Vec::new(),
                 input: Default::default(),
                 returns_after: None,
             },
@@ -302,6 +305,7 @@ impl Successor {
                 &state,
                 observer,
                 pipe_reader,
+                self.again,
                 &is_our_term,
                 &offshoot_core::without_progress,
                 take_record,
