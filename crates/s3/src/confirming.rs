@@ -9,9 +9,14 @@ use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
 use http::header::{CONTENT_LENGTH, ETAG};
 use http::{HeaderMap, Method};
+use object_store::GetOptions;
 use std::ops::Range;
 
 const READS_MAX: usize = 6;
+
+/// Among the extensions of a request for bytes that are known to have no checksum.
+#[derive(Clone)]
+pub(crate) struct Repeat;
 
 impl Object {
     fn is_exposed(&self) -> bool {
@@ -55,7 +60,10 @@ impl Object {
         let mut last = crc(&first.1);
         drop(first);
         for _ in 1..READS_MAX {
-            let read = self.read_range(range.clone(), etag.clone()).await?;
+            let mut options =
+                GetOptions { if_match: etag.clone(), range: Some(range.clone().into()), ..Default::default() };
+            options.extensions.insert(Repeat);
+            let read = self.read_with(options).await?;
             let own = crc(&read.1);
             if std::mem::replace(&mut last, own) == own {
                 return Ok(read);

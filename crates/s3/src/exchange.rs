@@ -8,6 +8,7 @@
 
 use crate::answers::{Trouble, UPLOAD_ID, expected_document, judge, refusal};
 use crate::checksum::{CHECKSUM_MODE, Checksum, Compared, etag_mismatch};
+use crate::confirming::Repeat;
 use crate::error::{Error, explain};
 use crate::settings::Settings;
 use crate::signer::{Signer, is_signed};
@@ -248,7 +249,8 @@ impl HttpConnector for Connector {
 impl HttpService for Connector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (mut request, body) = request.into_parts();
-        if is_signed(&request) && request.method == Method::GET && request.uri.query().is_none() {
+        let is_read = is_signed(&request) && request.method == Method::GET && request.uri.query().is_none();
+        if is_read && request.extensions.get::<Repeat>().is_none() {
             request.headers.insert(CHECKSUM_MODE.0, HeaderValue::from_static(CHECKSUM_MODE.1));
         }
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);

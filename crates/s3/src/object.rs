@@ -181,7 +181,7 @@ impl Object {
         self.read_with(GetOptions { if_match: etag, range: Some(range.into()), ..Default::default() }).await
     }
 
-    async fn read_with(&self, options: GetOptions) -> Result<(Head, Bytes)> {
+    pub(crate) async fn read_with(&self, options: GetOptions) -> Result<(Head, Bytes)> {
         let answer = self.get(options).await?;
         Ok((Head::of(&answer), answer.bytes().await.map_err(|error| self.cant("read", error))?))
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 const SILENCE: u16 = 0;
 const GATEWAY: &[u8] = b"404 page not found";
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reply {
     status: u16,
     /// Whole lines.
@@ -63,19 +63,25 @@ fn with_replies<const N: usize>(replies: [(&'static str, Option<Reply>); N], tes
 }
 
 /// Gives its URL. `answer` gets a request's lines and its body. It gives `None` to reset the connection.
-/// After a `HEAD` that got 404, the `GET` which confirms that is answered for it, unless the 404 was a [`GATEWAY`]'s.
+/// After a `HEAD` that got 404, the `GET` which confirms that is answered for it, unless the 404 was a [`GATEWAY`]'s. So is the
+/// one which confirms a range, and asks for no checksum.
 pub fn start_server(mut answer: impl FnMut(&str, Vec<u8>) -> Option<Reply> + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let mut missing = Vec::<String>::new();
+    let (mut missing, mut ranges) = (Vec::<String>::new(), std::collections::HashMap::new());
     let mut answer = move |request: &str, body| {
         let line = request.lines().next().unwrap();
+        let range = request.lines().find(|it| it.starts_with("range: ")).map(|range| format!("{line} {range}"));
+        if let Some(range) = range.as_ref().filter(|_| !request.contains("x-amz-checksum-mode")) {
+            return ranges.get(range).cloned();
+        }
         if let Some(at) = missing.iter().position(|get| get == line) {
             missing.remove(at);
             return error(404, "NoSuchKey");
         }
         let is_missing = |reply: &Reply| reply.status == 404 && reply.body != GATEWAY && line.starts_with("HEAD");
         answer(request, body)
+            .inspect(|reply| ranges.extend(range.map(|range| (range, reply.clone()))))
             .inspect(|reply| missing.extend(is_missing(reply).then(|| line.replacen("HEAD", "GET", 1))))
     };
     std::thread::spawn(move || listener.incoming().flatten().for_each(|socket| serve(socket, &mut answer)));

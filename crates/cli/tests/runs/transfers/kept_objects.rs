@@ -48,7 +48,8 @@ impl Store {
             };
             body = String::from_iter(str::from_utf8(&body).unwrap().split_inclusive("<Key>").map(tagged)).into();
         }
-        self.sent_bytes += if is_read { body.len() } else { 0 };
+        // The download that confirms a range asks for no checksum.
+        self.sent_bytes += if is_read && request.contains("x-amz-checksum-mode") { body.len() } else { 0 };
         let etag = self.etag(request.split(' ').nth(1).unwrap().trim_start_matches("/test/"));
         (format!("{status}\r\netag: \"{etag}\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT"), body)
     }
