@@ -75,7 +75,10 @@ impl Scene {
             if from >= FAULTY_FROM && own.refusals_left.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok() {
                 return reply(socket, "403 Forbidden", b"");
             }
-            own.sent_bytes.fetch_add(last + 1 - from, SeqCst);
+            // The download that confirms a range asks for no checksum.
+            if request.contains("x-amz-checksum-mode") {
+                own.sent_bytes.fetch_add(last + 1 - from, SeqCst);
+            }
             let status = format!("206 Part\r\n{stamp}\r\ncontent-range: bytes {from}-{last}/{size}");
             reply(socket, &status, &content(from..last + 1, version))
         });
