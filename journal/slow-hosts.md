@@ -53,10 +53,31 @@ took 15 s in place of 9, and those packs had gone to the slow host. So the guess
 **It always ends.** Work is undone only within 60 s of a verdict, for a host's first four verdicts, and an item moves only if it began before the verdict.
 A move is no loss, and an abandoned chunk loses no engine, so neither spends `--attempts`.
 
+## Passing over only while that is sooner
+
+The first rule shunned a slow member whenever the pool had a sound one, however busy, and let one item through for each lease. Beside a long or `live` command
+that stalled or hung the run. Now an item passes over a slow member only while a sound slot is free, or should be before the link would have carried the item.
+
+- A running item is expected to take as long as its like, and then to be as late again as it is. One that never ends by itself frees nothing.
+- An item of a kind that has never finished counts as 1 s of link. It counts as a lease if one of its like has a sound slot, since that is about to tell.
+- Once a pool has had to give a host heavy items, nothing more is undone there, since it might only be done there again.
+
+| Simulated seconds, mean of 6 seeds | Calm | Slow both ways | Outward | Inward | Late |
+|---|---|---|---|---|---|
+| 10 hosts, before | 13.5 | 14.6 | 14.5 | 13.7 | 17.2 |
+| After | 13.5 | 14.4 | 14.4 | 13.9 | 17.2 |
+| 4 hosts, 40 builds and 24 packs, before | 12.9 | 14.8 | 15.2 | 15.6 | 16.9 |
+| After | 12.9 | 14.7 | 15.1 | 15.7 | 16.9 |
+
+Three stories with one sound engine, which a 40 s command holds, took 40 s each. Those with light items now take under 3 s, and the one with heavy items under 10.
+
+Judging each item against each member as it is placed wasn't built. A slot that only some items may take would spoil the pool's totals, and let later items pass earlier ones.
+
 ## Wrong guesses
 
 - **A probe can ignore the last one's padding.** What was left of it filled the connection, so each confirmation gave nothing.
 - **A reader that has released a chunk has read it.** One that is moved releases it too.
+- **A flag that depends on the queue may decide what is asked back into it.** The root then queued and recalled one item for ever, within one turn.
 - **A slow reader slows only itself.** It kept its holders' windows full, and packs on sound hosts took 13 s.
 - **The parent should fetch what is worth waiting for,** so that the link isn't idle. That gave 3 s in one of four seeds, and nothing in 24
   once berths fetched ahead. It was a call of `bring_home` for each such chunk that had no borrower.

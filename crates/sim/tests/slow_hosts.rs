@@ -64,7 +64,11 @@ impl Job {
     }
 
     fn story(self, fleet: Vec<Host>, attempts: u32) -> Story {
-        Story::new(&self.program()).on_hosts(fleet).with(move |it| {
+        self.story_of(&self.program(), fleet, attempts)
+    }
+
+    fn story_of(self, program: &str, fleet: Vec<Host>, attempts: u32) -> Story {
+        Story::new(program).on_hosts(fleet).with(move |it| {
             let limits = &mut it.settings.limits;
             (limits.chunk_bytes_max, limits.page_bytes, limits.checkpoint_every_bytes) = (1000, 2000, 4000);
             (limits.buffer_bytes, limits.window_bytes_max, limits.window_bytes_min) = (104_000, 26_000, 100);
@@ -218,4 +222,80 @@ fn every_promise_holds_for_random_programs_on_slow_links() {
         verdict.tally.get("slow hosts shunned").copied().unwrap_or(0)
     });
     assert!(shunned.into_iter().sum::<u64>() > 10);
+}
+
+/// Two engines, of which one is found slow by its builds. `rest` follows those. Gives the seconds from `first` to `last`.
+fn beside_one_sound_engine(rest: &str, first: &str, last: &str) -> f64 {
+    let program = format!(
+        r#"treatment main(dir: String, out: String) {{
+        let p = pool(size: 2)
+        let built = range(2) | each(n => exec(["build{{n}}", "prelude=6000", "works_ms=2000"]) on p, width: 2) | write("built")
+        {rest}
+    }}"#
+    );
+    let (job, seconds) = (Job { hosts: 2, engines: 1, ..JOB }, Cell::new(0.0_f64));
+    let mut fleet = job.fleet();
+    fleet[1].sends = SLOW;
+    let story = job.story_of(&program, fleet, 1);
+    for seed in 0..4 {
+        story.tell_with(seed, |run| {
+            run.until(|run| run.starts(first) > 0);
+            let began = run.now();
+            run.until(|run| run.successes(last) > 0);
+            assert!(run.count("slow hosts shunned") > 0);
+            seconds.set(seconds.get().max((run.now() - began).as_secs_f64()));
+        });
+    }
+    seconds.get()
+}
+
+#[test]
+fn items_of_a_new_kind_pass_through_a_slow_host_while_the_other_is_busy() {
+    let rest = r#"
+        exec(["long", "works_ms=40000"], after: [built]) on p
+        let pause = exec(["pause", "works_ms=100"], after: [built])
+        range(12) | each(n => exec(["check{n}", "works_ms=50"], after: [pause]) on p, width: 2) | write("report")"#;
+    let seconds = beside_one_sound_engine(rest, "pause", "check11");
+    assert!(seconds < 3.0, "{seconds}");
+}
+
+#[test]
+fn an_item_is_not_left_queued_beside_an_idle_slow_host() {
+    for (live, pause_ms) in [(false, 100), (false, 2000), (true, 100)] {
+        let rest = format!(
+            r#"
+            let linted = range(30) | each(n => exec(["lint{{n}}", "works_ms=5"], after: [built]) on p, width: 4) | write("linted")
+            exec(["feed", "works_ms=40000", "once={}"], after: [linted], live: {live}) on p | append("feed")
+            let pause = exec(["pause", "works_ms={pause_ms}"], after: [linted])
+            range(1) | each(n => exec(["check"], after: [pause]) on p) | write("checked")"#,
+            u8::from(live)
+        );
+        let seconds = beside_one_sound_engine(&rest.replace(r#", "once=0""#, ""), "pause", "check");
+        assert!(seconds < 3.0, "{seconds} with {live}, {pause_ms}");
+    }
+}
+
+#[test]
+fn heavy_items_use_a_slow_host_once_they_have_waited_as_long_as_it_would_take() {
+    let rest = r#"
+        let first = range(6) | each(n => exec(["heavy{n}", "prelude=2000", "works_ms=100"], after: [if n < 2 { built } else { pause }]) on p, width: 2)
+        first | write("heavy")"#;
+    let before = r#"
+        let pause = exec(["pause", "works_ms=3000"], after: [built]) | write("paused")
+        let brief = exec(["brief", "works_ms=2500"], after: [built])
+        exec(["long", "works_ms=40000"], after: [brief]) on p"#;
+    let seconds = beside_one_sound_engine(&format!("{before}{rest}"), "long", "heavy5");
+    assert!(seconds < 10.0, "{seconds}");
+}
+
+#[test]
+fn light_and_heavy_items_may_take_turns_beside_a_slow_host() {
+    let rest = r#"
+        range(200) | each(n => if n % 5 == 4 {
+            (exec(["heavy{n}", "prelude=200", "works_ms=5"], after: [built]) on p).stdout
+        } else {
+            (exec(["light{n}", "works_ms=50"], after: [built]) on p).stdout
+        }, width: 32) | write("out")"#;
+    let seconds = beside_one_sound_engine(rest, "light0", "light198");
+    assert!(seconds < 8.5, "{seconds}");
 }

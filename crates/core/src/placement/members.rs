@@ -48,7 +48,7 @@ impl Member {
 
     /// Whether what is queued for it had better go elsewhere.
     pub fn is_suspect(&self) -> bool {
-        self.accuser.is_some() || self.is_retiring || self.is_choked
+        self.accuser.is_some() || self.is_retiring
     }
 
     pub fn queued(&self) -> impl Iterator<Item = HandOffId> {
