@@ -2,7 +2,7 @@
 # A command reserves more room than the scratch disk has, in one request. `try` takes that for the command's own failure, and the
 # wrong verdict is saved with exit 0.
 . "$(dirname "$0")/../lib.sh"
-mkdir disk other; mount -t tmpfs -o size=2g disk disk && mount -t tmpfs -o size=9m other other || exit 99  # Each request is refused whole, and takes no memory.
+mkdir disk other; mount -t tmpfs -o size=2g disk disk && mount -t tmpfs -o size=2g other other || exit 99  # Each request is refused whole, and takes no memory.
 trap 'cd /; umount -l "$W/disk" "$W/other"; rm -rf "$W"' EXIT
 cat > p.flow <<'END'
 treatment main(script: String) {

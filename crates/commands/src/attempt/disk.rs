@@ -8,7 +8,7 @@ use offshoot_graph::CommandOutcome::{
     Failed, Killed, Lost, Outage, Outdated, OverLimit, OverMemory, OverRequest, Rejected, Trouble,
 };
 use offshoot_graph::Limits;
-use offshoot_os::supervise::{RoomRequest, is_shortage, mount_own_disk};
+use offshoot_os::supervise::{DiskMarks, RoomRequest, is_shortage, mount_own_disk};
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -109,7 +109,7 @@ impl Attempt {
 }
 
 fn overdraft_of(base: &Path, overdrafts: &[RoomRequest]) -> Option<String> {
-    let own = overdrafts.iter().find(|it| offshoot_os::disk_bytes(base).is_ok_and(|bytes| bytes == it.disk_bytes))?;
+    let own = overdrafts.iter().find(|it| DiskMarks::of(base).is_ok_and(|disk| disk.may_be(it.disk)))?;
     Some(format!("{} MiB free as a command asked for {} MiB at once", own.free_bytes >> 20, own.bytes >> 20))
 }
 

@@ -195,7 +195,9 @@ async fn try_launch(
             Err(error) => return Err(failure(&format!("its pipe `{name}` could not be made"), error)),
         }
     }
-    let mut timer = Timer::new(site.container.as_ref().filter(|_| attempt.is_sandboxed()).map(|it| it.keeper));
+    let adopter = site.container.as_ref().filter(|_| attempt.is_sandboxed()).map(|it| it.keeper);
+    // Of all that the attempt has started, only its services still run.
+    let mut timer = Timer::new(adopter, if named.is_empty() { Vec::new() } else { attempt.meter().followed() });
     folder.mounts.get().inspect(|mounts| timer.watch_reads(mounts.reads()));
     let mount_device =
         folder.mounts.get().filter(|_| !site.is_apart).and_then(|mounts| mounts.served.duplicate_device());

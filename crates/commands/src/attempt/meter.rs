@@ -32,6 +32,10 @@ impl Meter {
         lock(&self.pids).push(pid);
     }
 
+    pub fn followed(&self) -> Vec<u32> {
+        lock(&self.pids).clone()
+    }
+
     fn is_due(&self) -> bool {
         lock(&self.reading).is_none_or(|(_, due)| Instant::now() >= due)
     }
@@ -39,8 +43,7 @@ impl Meter {
     /// It blocks.
     fn measure(&self, count: fn(&[PathBuf], &[u32]) -> u64) -> u64 {
         let (began, folders) = (Instant::now(), lock(&self.folders).clone());
-        let pids = lock(&self.pids).clone();
-        let bytes = count(&folders, &pids);
+        let bytes = count(&folders, &self.followed());
         *lock(&self.reading) = Some((bytes, began + PAUSE_MIN.max(began.elapsed() * PAUSE_PER_WALK)));
         bytes
     }

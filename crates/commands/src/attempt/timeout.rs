@@ -21,14 +21,16 @@ pub struct Timer {
     input_identities: Vec<u64>,
     /// The first process of its sandbox, which gets its orphans.
     adopter: Option<u32>,
+    /// They may read its named pipes for it.
+    services: Vec<u32>,
     outputs: Vec<Weak<PipeReader>>,
     /// It has more than one holder while a read of a mounted file waits.
     reads: Weak<()>,
 }
 
 impl Timer {
-    pub fn new(adopter: Option<u32>) -> Self {
-        Self { adopter, ..Self::default() }
+    pub fn new(adopter: Option<u32>, services: Vec<u32>) -> Self {
+        Self { adopter, services, ..Self::default() }
     }
 
     pub fn watch_input(&mut self, pipe: &Arc<PipeWriter>, identity: u64) {
@@ -74,6 +76,6 @@ impl Timer {
     }
 
     fn rest(&self) -> Option<Rest> {
-        if self.is_held_up() { None } else { Rest::of(self.pid, self.adopter, &self.input_identities) }
+        if self.is_held_up() { None } else { Rest::of(self.pid, self.adopter, &self.services, &self.input_identities) }
     }
 }

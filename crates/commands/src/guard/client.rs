@@ -7,7 +7,7 @@ use crate::shortage::{Activity, Shortage};
 use offshoot_graph::{CommandOutcome, Limits, Usage};
 use offshoot_os::path_bytes;
 use offshoot_os::supervise::{
-    GuardLine, PipeEnd, RoomRequest, RoomRequests, is_shortage, kill_tagged, shows_no_refusal,
+    DiskMarks, GuardLine, PipeEnd, RoomRequest, RoomRequests, is_shortage, kill_tagged, shows_no_refusal,
 };
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -51,7 +51,7 @@ pub struct Guard {
     alive: AtomicBool,
     last_breach: Mutex<Option<Breach>>,
     /// For each disk, the last request of a command that it had no room for, beside the reserve.
-    overdrafts: Mutex<HashMap<u64, (Instant, RoomRequest)>>,
+    overdrafts: Mutex<HashMap<DiskMarks, (Instant, RoomRequest)>>,
     /// Set once the guard and all that it ran are gone: the outcome of the commands that it didn't report.
     outcome: SetOnce<CommandOutcome>,
 }
@@ -260,7 +260,7 @@ impl Guard {
 
     fn note_room_request(&self, request: RoomRequest) {
         if request.free_bytes.saturating_sub(request.bytes) < Limits::DISK_RESERVE_BYTES {
-            lock(&self.overdrafts).insert(request.disk_bytes, (Instant::now(), request));
+            lock(&self.overdrafts).insert(request.disk, (Instant::now(), request));
         }
     }
 

@@ -18,6 +18,25 @@ fn a_ready_that_another_server_has_answered_does_not_count() {
 }
 
 #[test]
+fn the_time_for_which_a_service_waits_for_the_commands_input_does_not_count() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let server = "import socket; s = socket.socket(socket.AF_UNIX); s.bind('s'); s.listen(); open('up', 'w')\n\
+                  s.accept()[0].send(open('p', 'rb').read()); s.accept()";
+    let start = |server: &str| {
+        let client = "import socket; s = socket.socket(socket.AF_UNIX); s.connect('s'); s.recv(9)";
+        let spec =
+            CommandSpec { pipes: vec!["p".into()], timeout: Some(TIMEOUT), ..sh(&format!("python3 -c \"{client}\"")) };
+        let bench = Bench::new();
+        bench.runner.spawn(1, serving(&format!("exec python3 -c \"{server}\""), "[ -e up ]", spec));
+        bench
+    };
+    let (reading, stuck) = (start(server), start(&server.replace("s.accept()[0]", "[s.accept(), s.accept()][0]")));
+    assert_eq!(stuck.finish(1, vec![]).0, TimedOut(143));
+    std::thread::sleep(TIMEOUT);
+    assert_eq!(reading.finish(1, vec![data("late")]).0, Accepted(0));
+}
+
+#[test]
 fn a_service_that_leaves_its_server_behind_fails_the_command() {
     let spec = serving("setsid sleep 300 & until [ -e begun ]; do sleep 0.01; done", ":", sh("touch begun; sleep 50"));
     assert!(Bench::with_grace(Duration::from_millis(100)).failure(spec, vec![]).contains("stay in the foreground"));

@@ -45,7 +45,7 @@ pub use own_disk::{may_mount_own_disks, mount_own_disk};
 pub use privacy::{Exposure, conceal_memory, conceal_variables};
 pub use renames::{Change, RenameWatch};
 pub use rest::Rest;
-pub use room_requests::{RoomRequest, RoomRequests};
+pub use room_requests::{DiskMarks, RoomRequest, RoomRequests};
 pub use starting::Starting;
 pub use system::line::{EngineLine, GuardLine};
 #[cfg(target_os = "linux")]

@@ -1,14 +1,44 @@
 //! Sees each large `fallocate` of some processes before the kernel does. One that is refused whole leaves no other trace.
 //!
-//! It takes Linux 5.7, and root or a process that can gain no privileges, as a pod's. No process can have two such watchers.
+//! It takes Linux 5.7, and `CAP_SYS_ADMIN` or a process that can gain no privileges. No process can have two such watchers.
 
 use std::io;
+use std::path::Path;
+
+/// What tells one disk from another.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct DiskMarks {
+    /// As [`crate::disk_bytes`] gives it. That shows through a container's layers.
+    bytes: u64,
+    /// `None` where a file's device isn't its disk's.
+    device: Option<u64>,
+}
+
+impl DiskMarks {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        Ok(Self { bytes: crate::disk_bytes(path)?, device: sure_device(path) })
+    }
+
+    pub fn may_be(self, other: Self) -> bool {
+        self.bytes == other.bytes && self.device.zip(other.device).is_none_or(|(one, other)| one == other)
+    }
+}
+
+/// Layers and subvolumes have devices of their own.
+fn sure_device(_path: &Path) -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    if ![libc::OVERLAYFS_SUPER_MAGIC as u32, libc::BTRFS_SUPER_MAGIC as u32]
+        .contains(&(rustix::fs::statfs(_path).ok()?.f_type as u32))
+    {
+        return _path.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::dev);
+    }
+    None
+}
 
 /// What was asked of a disk.
 #[derive(Clone, Copy)]
 pub struct RoomRequest {
-    /// As [`crate::disk_bytes`] gives it. That tells the disk, also through a container's layers.
-    pub disk_bytes: u64,
+    pub disk: DiskMarks,
     pub free_bytes: u64,
     /// Without what the file may have already.
     pub bytes: u64,
@@ -31,8 +61,8 @@ impl RoomRequests {
 
 #[cfg(all(target_os = "linux", any(target_arch = "x86_64", target_arch = "aarch64")))]
 mod linux {
-    use super::{RoomRequest, io};
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data, seccomp_notif};
+    use super::{DiskMarks, RoomRequest, io};
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, seccomp_data, seccomp_notif};
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
     use std::mem::offset_of;
     use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -94,13 +124,15 @@ mod linux {
     fn filter(bytes_max: u32) -> Option<OwnedFd> {
         let step = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
         let load = |offset: usize| step(BPF_LD | BPF_W | BPF_ABS, offset as u32, 0, 0);
-        let length = offset_of!(seccomp_data, args) + 3 * size_of::<u64>();
+        let [mode, length] = [1, 3].map(|index| offset_of!(seccomp_data, args) + index * size_of::<u64>());
         // A jump says how many steps to skip if its test holds, and if it doesn't.
         let mut steps = [
             load(offset_of!(seccomp_data, arch)),
-            step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 0, 7),
+            step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 0, 9),
             load(offset_of!(seccomp_data, nr)),
-            step(BPF_JMP | BPF_JEQ, libc::SYS_fallocate as u32, 0, 5),
+            step(BPF_JMP | BPF_JEQ, libc::SYS_fallocate as u32, 0, 7),
+            load(mode),
+            step(BPF_JMP | BPF_JSET, MODES_THAT_TAKE_NO_ROOM as u32, 5, 0),
             load(length + size_of::<u32>()),
             step(BPF_JMP | BPF_JGT, 0, 2, 0),
             load(length),
@@ -130,12 +162,12 @@ mod linux {
     }
 
     fn describe(call: &seccomp_notif) -> Option<RoomRequest> {
-        let [descriptor, mode, offset, length, ..] = call.data.args;
+        let [descriptor, _, offset, length, ..] = call.data.args;
         let path = std::path::PathBuf::from(format!("/proc/{}/fd/{}", call.pid, descriptor as i32));
-        let file = path.metadata().ok().filter(|it| it.is_file() && mode as i32 & MODES_THAT_TAKE_NO_ROOM == 0)?;
-        let (disk_bytes, free_bytes) = (crate::disk_bytes(&path).ok()?, crate::free_disk_bytes(&path).ok()?);
+        let file = path.metadata().ok().filter(|it| it.is_file())?;
+        let (disk, free_bytes) = (DiskMarks::of(&path).ok()?, crate::free_disk_bytes(&path).ok()?);
         let had = (file.blocks() * 512).min(file.len().saturating_sub(offset));
-        i64::try_from(length).ok().map(|_| RoomRequest { disk_bytes, free_bytes, bytes: length.saturating_sub(had) })
+        i64::try_from(length).ok().map(|_| RoomRequest { disk, free_bytes, bytes: length.saturating_sub(had) })
     }
 
     fn let_pass(listener: &OwnedFd, call: &seccomp_notif) {

@@ -144,6 +144,10 @@ pub fn sockets(pid: Pid) -> impl Iterator<Item = u64> {
     living_thread(pid).into_iter().flat_map(open_files).filter(|it| it.kind == FileType::Socket).map(|it| it.inode)
 }
 
+pub fn pipes(pid: Pid) -> impl Iterator<Item = u64> {
+    living_thread(pid).into_iter().flat_map(open_files).filter(|it| it.kind == FileType::Fifo).map(|it| it.inode)
+}
+
 /// `None` if it has exited.
 pub fn survivor(pid: Pid, session: Pid, engines_pipes: &[u64]) -> Option<Survivor> {
     let thread = living_thread(pid)?;
