@@ -22,7 +22,7 @@ pub use confine::{check_link_target, check_relative, real_place};
 pub use folders::{Folders, ModeRule, if_settable, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holes::{LongestHoles, find as find_holes, locate, write_sparse};
-pub use own::{is_own, is_own_name, mark_own, mark_service_data};
+pub use own::{holds_only_mark, is_own, is_own_name, mark_own, mark_service_data};
 pub use pax::{OneLineAttributes, refuse_pax_sparse, take_attribute};
 pub use reader::{Body, Entry, Seen, Sighting, TreeReader, way_between};
 pub use remove::remove_tree;

@@ -60,6 +60,11 @@ pub fn mark_own(folder: &Path) -> io::Result<()> {
     fs::write(folder.join(MARK), "")
 }
 
+/// Whether the folder has nothing but what [`mark_own`] leaves, if that.
+pub fn holds_only_mark(folder: &Path) -> bool {
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|it| it.file_name() == MARK)))
+}
+
 /// Marks what a service keeps in this folder as Offshoot's own. The user may have other files there.
 pub fn mark_service_data(folder: &Path) -> io::Result<()> {
     fs::write(folder.join(SERVICE_MARK), "")

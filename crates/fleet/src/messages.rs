@@ -109,6 +109,8 @@ pub enum DormancyOrder {
     Spare { engine: EngineId, is_irreplaceable: bool },
     /// As a start, but only this runner will do, once it is dormant. It is refused if that is known to be gone.
     Wake { engine: EngineId, runner: RunnerId },
+    /// Any engine will do now in place of the runner that is to be woken as this one, so that may lose its place.
+    Relent { engine: EngineId },
     /// Ends the process, with all that is frozen there.
     Discard { runner: RunnerId },
 }
@@ -140,7 +142,12 @@ pub enum Notice {
     },
     /// Another run needs room. The run gives back its idle engines `among` these or, if there are none, one whose
     /// priority is at most `up_to`.
-    Reclaim { among: Needs, up_to: Priority },
+    Reclaim {
+        among: Needs,
+        up_to: Priority,
+        /// Only these would help, if not all `among` those would.
+        holders: Option<BTreeSet<EngineId>>,
+    },
     /// Other runs wait. As their items end, these offered engines go until `keep` are left. It replaces the last such.
     GiveWay { engines: BTreeSet<EngineId>, keep: usize },
     /// These engines of the run hold the only room for an essential one, and would fit elsewhere.

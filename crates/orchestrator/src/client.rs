@@ -8,7 +8,7 @@ use offshoot_fleet::{DORMANCY_MAX, DormancyOrder, EngineId, Notice, Order, Runne
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -74,7 +74,12 @@ impl Client {
         on_notice: Arc<dyn Fn(Notice) + Send + Sync>,
     ) -> io::Result<Self> {
         let (called_for, age) = run.called.unzip();
+        let submitted_at = std::env::var(crate::protocol::SUBMITTED_AT_VARIABLE).ok();
+        let submitted_at = submitted_at.and_then(|it| Duration::try_from_secs_f64(it.parse().ok()?).ok());
+        let began_at = submitted_at.and_then(|it| UNIX_EPOCH.checked_add(it));
+        let run_age = began_at.and_then(|at| SystemTime::now().duration_since(at).ok());
         let hello = Hello {
+            run_age_ms: run_age.unwrap_or_default().as_millis() as u64,
             called_for,
             version: VERSION.to_owned(),
             protocol: PROTOCOL,
@@ -162,8 +167,8 @@ struct Task {
     engines: BTreeMap<EngineId, HeldEngine>,
     /// Those that were released to lie dormant, with when, their machines, and whether they are irreplaceable.
     spared: BTreeMap<EngineId, (Instant, Option<crate::backend::Key>, bool)>,
-    /// The wakes that have had no answer.
-    calls: BTreeMap<EngineId, RunnerId>,
+    /// The wakes that have had no answer, each with whether the run has relented.
+    calls: BTreeMap<EngineId, (RunnerId, bool)>,
     /// The roots of a `Quiesce` that has had no answer.
     unquiet: Option<Vec<offshoot_fleet::RootName>>,
     welcomed: bool,
@@ -206,8 +211,9 @@ impl Task {
         let spared = |(&engine, &(_, machine, _))| HeldEngine { engine, machine, spared: true, ..Default::default() };
         let engines = self.spared.iter().filter(|_| self.welcome.dormancy).map(spared);
         let engines = engines.chain(self.engines.values().cloned()).collect();
-        let age_ms = self.hello.age_ms + self.born.elapsed().as_millis() as u64;
-        writer.send(&[Hello { engines, age_ms, first: !self.welcomed, ..self.hello.clone() }]).await?;
+        let [age_ms, run_age_ms] =
+            [self.hello.age_ms, self.hello.run_age_ms].map(|age| age + self.born.elapsed().as_millis() as u64);
+        writer.send(&[Hello { engines, age_ms, run_age_ms, first: !self.welcomed, ..self.hello.clone() }]).await?;
         self.welcome = reader.welcome().await?;
         _ = self.images.send(Ok(self.welcome.images));
         self.welcomed = true;
@@ -252,8 +258,10 @@ impl Task {
             dialer.await_successor().await;
         };
         let mut successor = std::pin::pin!(successor_after(heard));
-        let wake = |(engine, runner)| Some(Order::Dormancy(DormancyOrder::Wake { engine, runner }));
-        orders.splice(..0, std::mem::take(&mut self.calls).into_iter().map(wake));
+        let wake = |(engine, (runner, relents)): (EngineId, (RunnerId, bool))| {
+            [DormancyOrder::Wake { engine, runner }].into_iter().chain(relents.then_some(DormancyOrder::Relent { engine }))
+        };
+        orders.splice(..0, std::mem::take(&mut self.calls).into_iter().flat_map(wake).map(Order::Dormancy).map(Some));
         orders.splice(..0, self.unquiet.take().map(|roots| Some(Order::Quiesce { roots })));
         loop {
             orders.retain(|order| {
@@ -354,8 +362,13 @@ impl Task {
                 None
             }
             DormancyOrder::Wake { engine, runner } => {
-                self.calls.insert(engine, runner);
-                Some(Request::Wake { engine, runner })
+                self.calls.insert(engine, (runner, false));
+                Some(Request::Wake { engine, runner, relents: false })
+            }
+            DormancyOrder::Relent { engine } => {
+                let (runner, relents) = self.calls.get_mut(&engine)?;
+                *relents = true;
+                Some(Request::Wake { engine, runner: *runner, relents: true })
             }
             DormancyOrder::Discard { runner } => Some(Request::Discard { runner }),
         }

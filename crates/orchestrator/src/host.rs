@@ -5,8 +5,9 @@ use crate::backend::process::{Place, Processes};
 use crate::backend::{Key, Launch, Report, folder};
 use crate::dialer::Dialer;
 use crate::pace::{Pace, THREADS_FOR_ENGINES, THREADS_FOR_ROOTS};
-use crate::protocol::{PROTOCOL, VERSION};
+use crate::protocol::{PROTOCOL, VERSION, Welcome};
 use crate::roots::{RootKeeper, RootOffer};
+use crate::survey::{Survey, Surveyor};
 use crate::tls::HOSTS_NAME;
 use crate::transport::{self, Reader, STEP_TIME_MAX, Writer, within};
 use offshoot_graph::{Lack, Needs};
@@ -19,7 +20,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
@@ -133,10 +134,10 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
             }
         };
         match outcome {
-            Ok((reader, writer, address, paces)) => {
+            Ok((reader, writer, address, welcome)) => {
                 log!("joined {}", transport::without_key(&agent.options.url));
                 (welcomed, failures, agent.address) = (true, 0, dialer.address().to_owned());
-                if let Err(error) = agent.exchange(reader, writer, (address, paces), &mut departures).await {
+                if let Err(error) = agent.exchange(reader, writer, (address, welcome), &mut departures).await {
                     log!("lost the orchestrator, and will keep trying: {error}");
                 }
                 continue;
@@ -154,11 +155,11 @@ pub async fn run_host(options: HostOptions, token: String, mut departures: Depar
     Ok(())
 }
 
-async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAddr, bool)> {
+async fn greet(dialer: &Dialer, join: Join) -> io::Result<(Reader, Writer, IpAddr, Welcome)> {
     let (mut reader, mut writer, address) = dialer.dial().await?;
     writer.send(&[join]).await?;
-    let paces = reader.welcome().await?.paces;
-    Ok((reader, writer, address, paces))
+    let welcome = reader.welcome().await?;
+    Ok((reader, writer, address, welcome))
 }
 
 struct Agent {
@@ -174,6 +175,7 @@ struct Agent {
     engines: BTreeMap<Key, (Needs, Vec<String>)>,
     /// Of the engines that this agent started.
     cores: BTreeMap<Key, Vec<usize>>,
+    survey: watch::Receiver<Survey>,
     roots: JoinSet<()>,
     leaving: bool,
     is_drained: bool,
@@ -208,12 +210,13 @@ impl Agent {
         options.gpu_devices.sort();
         options.gpu_devices.dedup();
         options.gpu_devices.retain(|device| !device.is_empty());
+        let disk = options.disk.unwrap_or(free_disk);
         let memory = options.memory.unwrap_or_else(offshoot_os::usable_memory_bytes);
         let amounts = [
             options.engines.unwrap_or((memory / MEMORY_PER_ENGINE).max(1)),
             options.cpus.unwrap_or(std::thread::available_parallelism()?.get() as u64),
             memory,
-            options.disk.unwrap_or(free_disk),
+            disk,
             options.gpu_devices.len() as u64,
         ];
         let os = options.os.clone().unwrap_or_else(|| std::env::consts::OS.to_owned());
@@ -230,10 +233,13 @@ impl Agent {
             engines: Vec::new(),
             gpu_users: Vec::new(),
             orphans: true,
+            others: Vec::new(),
         };
         let engines =
             processes.adopt().into_iter().map(|(key, record)| (key, (record.needs, record.devices))).collect();
+        let (gpu_devices, is_disk_given) = (options.gpu_devices.clone(), options.disk.is_some());
         Ok(Self {
+            survey: Surveyor { processes: processes.clone(), gpu_devices, is_disk_given }.start(disk),
             roots: options.root_keeper.clone().into_iter().flat_map(RootKeeper::adopt).collect(),
             is_drained: false,
             options,
@@ -251,8 +257,16 @@ impl Agent {
         })
     }
 
-    fn join_message(&self) -> Join {
+    /// For the orchestrator, which is to go by the same.
+    fn take_survey(&mut self) -> Survey {
+        let survey = self.survey.borrow_and_update().clone();
+        self.join.offer.set_disk(survey.disk);
+        survey
+    }
+
+    fn join_message(&mut self) -> Join {
         Join {
+            others: self.take_survey().others,
             engines: self.engines.iter().map(|(&key, (needs, _))| (key, needs.clone())).collect(),
             gpu_users: self.options.gpu_devices.iter().map(|device| self.gpu_users(device)).collect(),
             releases: self.options.releases.versions(),
@@ -295,7 +309,7 @@ impl Agent {
         &mut self,
         mut reader: Reader,
         mut writer: Writer,
-        (address, paces): (IpAddr, bool),
+        (address, Welcome { paces, surveys, .. }): (IpAddr, Welcome),
         departures: &mut Departures,
     ) -> io::Result<()> {
         let listen = (!self.options.dial_out).then(|| self.options.listen.unwrap_or(address));
@@ -324,6 +338,7 @@ impl Agent {
                 Ok(()) = engine_renewals.changed(), if paces => {
                     writer.send(&[FromHost::LaunchesMax(launches + self.engine_pace.left())]).await?;
                 }
+                Ok(()) = self.survey.changed(), if surveys => writer.send(&[FromHost::Survey(self.take_survey())]).await?,
                 Ok(()) = root_renewals.changed() => writer.send(self.root_offer(root_tickets).as_slice()).await?,
                 order = reader.receive() => {
                     heard = Instant::now();
@@ -355,7 +370,8 @@ impl Agent {
     fn free_cores(&self, wanted: usize) -> Vec<usize> {
         let mut cores = own_cores();
         let is_known =
-            self.engines.iter().all(|(key, (needs, _))| needs.cpus.is_none() || self.cores.contains_key(key));
+            self.engines.iter().all(|(key, (needs, _))| needs.cpus.is_none() || self.cores.contains_key(key))
+            && self.survey.borrow().others.iter().all(|(_, needs)| needs.cpus.is_none());
         if cores.is_empty() || cores.len() as u64 != self.join.offer.amounts[1] || !is_known {
             return Vec::new();
         }
@@ -366,11 +382,10 @@ impl Agent {
         cores.get(..wanted).unwrap_or_default().to_vec()
     }
 
-    /// Those of its GPUs that engines of another agent hold, such as one that is finishing.
+    /// The GPUs that engines of another agent hold, such as one that is finishing.
     fn gpus_held_by_others(&self) -> Vec<String> {
-        let mut held = folder::devices_held(self.processes.scratch(), |key| !self.engines.contains_key(key));
-        held.retain(|device| self.options.gpu_devices.contains(device));
-        held
+        let others = folder::living(self.processes.scratch(), |key| !self.engines.contains_key(key));
+        others.flat_map(|(_, record)| record.devices).collect()
     }
 
     fn gpu_users(&self, device: &String) -> Vec<Key> {

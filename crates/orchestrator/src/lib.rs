@@ -31,6 +31,7 @@ mod roots;
 pub mod scheduler;
 mod server;
 mod service;
+mod survey;
 mod ticket;
 mod tls;
 mod transport;

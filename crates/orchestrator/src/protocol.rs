@@ -19,6 +19,8 @@ pub const TEAM_VARIABLE: &str = "OFFSHOOT_TEAM";
 pub const PRIORITY_VARIABLE: &str = "OFFSHOOT_PRIORITY";
 /// The same for its [`Hello::served_as`].
 pub const SERVED_AS_VARIABLE: &str = "OFFSHOOT_SERVED_AS";
+/// When its service accepted the run, in seconds since 1970, for [`Hello::run_age_ms`].
+pub const SUBMITTED_AT_VARIABLE: &str = "OFFSHOOT_SUBMITTED_AT";
 
 /// One root engine's dealings with an orchestrator, across reconnections. A resumed run has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +84,9 @@ pub struct Hello {
     pub run_priority: i32,
     /// How long ago the session began. A team's older runs are served first.
     pub age_ms: u64,
+    /// How long ago the run was accepted, or began under its first root.
+    #[serde(default)]
+    pub run_age_ms: u64,
     /// No orchestrator has welcomed this session yet, so it has had no engine.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub first: bool,
@@ -161,6 +166,9 @@ pub enum Request {
     Wake {
         engine: EngineId,
         runner: RunnerId,
+        /// It is also sent again with this, as [`offshoot_fleet::DormancyOrder::Relent`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        relents: bool,
     },
     Discard {
         runner: RunnerId,
@@ -204,6 +212,8 @@ pub struct Welcome {
     /// For a host.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub paces: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub surveys: bool,
 }
 
 /// To a run. Those that name an engine, or engines, and `Reclaim`, mean what the same [`offshoot_fleet::Notice`] does.
@@ -245,6 +255,8 @@ pub enum Reply {
         #[serde(default)]
         among: Needs,
         up_to: Priority,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        holders: Option<BTreeSet<EngineId>>,
     },
     /// Only to a run that has offered engines.
     GiveWay {
@@ -280,6 +292,7 @@ impl Reply {
         offers: false,
         quiesces: false,
         paces: false,
+        surveys: false,
     });
 
     pub fn into_notice(self) -> Option<offshoot_fleet::Notice> {
@@ -292,7 +305,7 @@ impl Reply {
             Self::Refused { engine, reason, far: true, .. } => Notice::TurnedAway { engine, reason },
             Self::Refused { engine, reason, permanent, .. } => Notice::Refused { engine, reason, permanent },
             Self::Exited { engine, reason, survivor } => Notice::Exited { engine, reason, survivor },
-            Self::Reclaim { among, up_to } => Notice::Reclaim { among, up_to },
+            Self::Reclaim { among, up_to, holders } => Notice::Reclaim { among, up_to, holders },
             Self::GiveWay { engines, keep } => Notice::GiveWay { engines, keep },
             Self::InTheWay { engines } => Notice::InTheWay { engines },
             Self::Quiet => Notice::Quiet,

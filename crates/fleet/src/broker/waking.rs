@@ -70,6 +70,7 @@ impl Broker {
                 return self.wake(until);
             }
             self.waking.held.pop_first();
+            self.stock.decisions.push_back(Decision::Order(Order::Dormancy(DormancyOrder::Relent { engine })));
             let Call { want, since, .. } = &self.waking.calls[&engine];
             self.want_any(want.clone(), *since);
         }

@@ -25,7 +25,7 @@ const ENDING_POLL_PERIOD: Duration = Duration::from_millis(50);
 pub(crate) struct Record {
     version: u32,
     /// Only a supervisor of the same name takes the engine over.
-    owner: String,
+    pub owner: String,
     pub pid: u32,
     pub needs: Needs,
     pub devices: Vec<String>,
@@ -107,10 +107,9 @@ fn living_record(folder: &Path) -> Option<(File, Record)> {
     Some((file, record))
 }
 
-/// The GPUs of those of these engines that live, whoever started them.
-pub(crate) fn devices_held(scratch: &Path, by: impl Fn(&Key) -> bool) -> Vec<String> {
-    let records = folders(scratch).filter(|(key, _)| by(key)).filter_map(|(_, folder)| living_record(&folder));
-    records.flat_map(|(_, record)| record.devices).collect()
+/// Those of these engines that live, whoever started them.
+pub(crate) fn living(scratch: &Path, among: impl Fn(&Key) -> bool) -> impl Iterator<Item = (Key, Record)> {
+    folders(scratch).filter(move |(key, _)| among(key)).filter_map(|(key, folder)| Some((key, living_record(&folder)?.1)))
 }
 
 pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
@@ -125,7 +124,10 @@ pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
 /// Removes the folders of engines that were killed along with their supervisor.
 pub(super) fn sweep(scratch: &Path) {
     for (_, folder) in folders(scratch) {
-        let old = |lock: &File| Some(lock.metadata().ok()?.modified().ok()?.elapsed().ok()? >= ABANDONED_AGE_MIN);
+        let old = |it: io::Result<fs::Metadata>| Some(it.ok()?.modified().ok()?.elapsed().ok()? >= ABANDONED_AGE_MIN);
+        if offshoot_filetree::holds_only_mark(&folder) && old(folder.metadata()) == Some(true) {
+            _ = offshoot_filetree::remove_tree(&folder);
+        }
         let record = folder.join(RECORD_FILE);
         let unsupervised = open_plain(&record).is_some_and(|record| record.try_lock().is_ok());
         // An engine that was never recorded got no ticket, so it is about to end.
@@ -134,7 +136,7 @@ pub(super) fn sweep(scratch: &Path) {
         while is_ending() && start.elapsed() < ABANDONED_AGE_MIN {
             std::thread::sleep(ENDING_POLL_PERIOD);
         }
-        let abandoned = |lock: File| (unsupervised || old(&lock) == Some(true)) && lock.try_lock().is_ok();
+        let abandoned = |lock: File| (unsupervised || old(lock.metadata()) == Some(true)) && lock.try_lock().is_ok();
         if open_plain(&folder.join(LOCK_FILE)).is_some_and(abandoned) && !is_occupied(&folder) {
             _ = offshoot_filetree::remove_tree(&folder);
         }
@@ -221,6 +223,22 @@ mod tests {
         });
         sweep(scratch.path());
         assert_eq!(folders.map(|(folder, ..)| folder.exists()), [false, true, true]);
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn sweeps_an_old_folder_that_never_got_its_lock() {
+        let scratch = tempfile::tempdir().unwrap();
+        let old = 2 * ABANDONED_AGE_MIN;
+        let folders = [(1, old, false), (2, old, true), (3, Duration::ZERO, false)].map(|(engine, age, has_data)| {
+            let folder = scratch.path().join(name(engine));
+            offshoot_filetree::mark_own(&folder).unwrap();
+            has_data.then(|| fs::write(folder.join("data"), "").unwrap());
+            File::open(&folder).unwrap().set_modified(std::time::SystemTime::now() - age).unwrap();
+            folder
+        });
+        sweep(scratch.path());
+        assert_eq!(folders.map(|folder| folder.exists()), [false, true, true]);
     }
 
     #[test]

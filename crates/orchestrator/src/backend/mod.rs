@@ -64,6 +64,9 @@ pub struct Launch {
     /// A hash of the run's team and its program's name.
     #[serde(skip)]
     pub program: Option<u64>,
+    /// Its run was accepted before this orchestrator began, so it may count on machines that have yet to come back.
+    #[serde(skip)]
+    pub is_inherited: bool,
 }
 
 impl Launch {
@@ -159,6 +162,11 @@ pub trait Backend {
         None
     }
 
+    /// The engines whose room would go to a request for `needs`, if places differ.
+    fn worth_ending(&self, _needs: &Needs, _is_essential: bool) -> Option<BTreeSet<Key>> {
+        None
+    }
+
     /// Its run can give the engine back between items.
     fn note_offer(&mut self, _key: Key) {}
 
@@ -205,6 +213,10 @@ impl Backend for Box<dyn Backend + Send> {
 
     fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         (**self).each_would_make_room(needs)
+    }
+
+    fn worth_ending(&self, needs: &Needs, is_essential: bool) -> Option<BTreeSet<Key>> {
+        (**self).worth_ending(needs, is_essential)
     }
 
     fn note_offer(&mut self, key: Key) {

@@ -143,6 +143,15 @@ impl Processes {
         adopted
     }
 
+    /// The living engines of other processes with the same owner's name. It blocks.
+    pub fn of_namesakes(&self) -> Vec<(Key, Record)> {
+        let is_foreign = |key: &Key| !self.0.running.lock().unwrap().contains_key(key);
+        let mut found = Vec::from_iter(folder::living(&self.0.scratch, is_foreign));
+        found.retain(|(_, record)| self.0.owner.as_ref() == Some(&record.owner));
+        found.sort_by_key(|(key, _)| *key);
+        found
+    }
+
     pub fn stop(&self, key: Key, grace: Duration) {
         match self.0.running.lock().unwrap().get(&key) {
             Some(running) => running.wish.send_modify(|wish| *wish = Wish::to_stop(grace).max(*wish)),
@@ -281,7 +290,7 @@ impl Processes {
         }
     }
 
-    async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    pub async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
         let _permit = self.0.chores.acquire().await;
         tokio::task::spawn_blocking(work).await?
     }

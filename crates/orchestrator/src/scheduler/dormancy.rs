@@ -21,6 +21,8 @@ pub(super) struct Dormancy {
     pub runners: BTreeMap<Key, Runner>,
     /// By the engines that they are to be.
     pub calls: BTreeMap<Key, RunnerId>,
+    /// The calls for whose runners any engine would do by now.
+    relented: BTreeSet<Key>,
     /// The engines that are to be ended if they fall dormant.
     unwanted: BTreeSet<Key>,
     /// The id of each run that has one, with each of its roots.
@@ -147,6 +149,28 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
+    /// The runner has had its time to report, and may be dead. Its place may be the one that its caller now waits for.
+    pub(super) fn relent(&mut self, now: Duration, call: Key) {
+        let Dormancy { calls, relented, .. } = &mut self.dormancy;
+        relented.retain(|call| calls.contains_key(call));
+        let Some(&runner) = calls.get(&call) else { return };
+        relented.insert(call);
+        self.changed = true;
+        // A root that was killed has spared none of its engines.
+        if let Some(key) = self.find_runner(call.session, runner)
+            && self.runs[&key.session].absent_since.is_some()
+        {
+            self.runner(now, key);
+        }
+    }
+
+    /// Its root was only cut off, and claims it.
+    pub(super) fn note_at_work(&mut self, key: Key) {
+        if self.dormancy.runners.get(&key).is_some_and(|runner| !runner.has_reported) {
+            self.dormancy.runners.remove(&key);
+        }
+    }
+
     fn refuse_call(&mut self, call: Key) {
         self.dormancy.calls.remove(&call);
         self.refuse(call, "the dormant engine is gone".to_owned(), false);
@@ -224,21 +248,31 @@ impl<B: Backend> Scheduler<B> {
         }
     }
 
-    /// Ends a runner `among` these for a request that has no room. Says whether a runner's place is about to be free.
-    pub(super) fn end_runner_for(&mut self, session: Session, among: &Needs) -> bool {
+    /// Ends a runner that is in the way of a request that has no room. Says whether a runner's place is about to be free.
+    pub(super) fn end_runner_for(&mut self, session: Session, needs: &Needs, among: &Needs) -> bool {
         self.evicted.retain(|key| self.runs.get(&key.session).is_some_and(|run| run.engines.contains_key(&key.engine)));
-        let is_in_the_way = |key: Key| is_among(&self.held(key).needs, among);
+        if self.evicted.is_empty() && self.dormancy.runners.is_empty() {
+            return false;
+        }
+        let rivals = self.rivals(needs, among);
+        let is_in_the_way = |key: Key| self.is_rival(key, &self.held(key).needs, &rivals);
         if self.evicted.iter().copied().any(is_in_the_way) {
             return true;
         }
         let victims = self.dormancy.runners.iter().filter(|(_, runner)| !runner.is_irreplaceable);
-        let victims = victims.filter(|it| is_in_the_way(*it.0) && self.call_for(*it.0).is_none());
+        let is_awaited = |key: Key, runner: &Runner| {
+            self.call_for(key).is_some_and(|call| runner.has_reported || !self.dormancy.relented.contains(&call))
+        };
+        let victims = victims.filter(|&(&key, runner)| is_in_the_way(key) && !is_awaited(key, runner));
         let victim = victims.min_by_key(|(key, runner)| (runner.has_reported, runner.until, **key));
         let Some((&key, _)) = victim.filter(|_| !self.frees_a_place(session, among)) else {
             return false;
         };
-        let reason = "it lay dormant, and its place was needed".to_owned();
-        self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor: None });
+        // One whose host has gone can't be ended, so only its lease says when its commands have stopped.
+        if self.held(key).confirmed || self.dormancy.runners[&key].has_reported {
+            let reason = "it lay dormant, and its place was needed".to_owned();
+            self.reply(key.session, Reply::Exited { engine: key.engine, reason, survivor: None });
+        }
         self.release(key, true);
         self.evicted.push(key);
         true

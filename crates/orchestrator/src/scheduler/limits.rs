@@ -40,6 +40,11 @@ impl Limits {
         })
     }
 
+    /// The quotas that have more engines than they allow.
+    pub fn passed(&self) -> impl Iterator<Item = &Quota> {
+        self.quotas.iter().filter(|(quota, used)| *used > quota.engines).map(|(quota, _)| quota)
+    }
+
     pub fn room_for(&self, needs: &Needs) -> usize {
         let quotas = self.quotas.iter().filter(|(quota, _)| is_among(needs, &quota.among));
         quotas.map(|(quota, used)| quota.engines.saturating_sub(*used) as usize).min().unwrap_or(usize::MAX)

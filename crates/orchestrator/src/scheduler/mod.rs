@@ -9,11 +9,13 @@
 mod admission;
 mod blocked;
 mod dormancy;
+mod excess;
 mod headroom;
 mod limits;
 mod overview;
 mod quiet;
 mod reclaim;
+mod rivals;
 mod run;
 mod sharing;
 mod stock;
@@ -228,6 +230,7 @@ impl<B: Backend> Scheduler<B> {
                 self.spare_again(now, key, machine);
                 continue;
             }
+            self.note_at_work(key);
             // A back end may have found it without learning its kind.
             if let Some(found) = self.engine(key).filter(|found| found.needs != needs) {
                 let guessed = std::mem::replace(&mut found.needs, needs.clone());
@@ -262,6 +265,11 @@ impl<B: Backend> Scheduler<B> {
     pub fn name_program(&mut self, session: Session, team: &str, name: &str) {
         let program = BuildHasherDefault::<DefaultHasher>::new().hash_one((team, name.rsplit(['/', '\\']).next()));
         self.runs.entry(session).and_modify(|run| run.program = Some(program));
+    }
+
+    /// A connected run was accepted this long ago, which may be long before its root began.
+    pub fn note_run_age(&mut self, now: Duration, session: Session, age: Duration) {
+        self.runs.entry(session).and_modify(|run| run.is_inherited = age > now);
     }
 
     /// A connected run's engines are to be of this release.
@@ -340,7 +348,8 @@ impl<B: Backend> Scheduler<B> {
             Request::Offer { engine } => self.note_offer(Key { session, engine }),
             Request::Unmet { engines } => _ = self.runs.entry(session).and_modify(|run| run.unmet = engines),
             Request::Spare { engine, is_irreplaceable } => self.spare(now, Key { session, engine }, is_irreplaceable),
-            Request::Wake { engine, runner } => {
+            Request::Wake { engine, relents: true, .. } => self.relent(now, Key { session, engine }),
+            Request::Wake { engine, runner, .. } => {
                 if self.runs.get(&session).is_some_and(|run| !run.closed && !run.knows(engine)) {
                     self.wake(now, Key { session, engine }, runner);
                 }
@@ -421,7 +430,7 @@ impl<B: Backend> Scheduler<B> {
         self.review_inquiries();
         self.admission.review(now);
         self.hear_stock(now);
-        let is_review_due = !self.queues.is_empty() && self.review_at <= now;
+        let is_review_due = self.has_reviews() && self.review_at <= now;
         if is_review_due {
             self.review_lengths(now);
             // Time alone ends that.
@@ -433,11 +442,16 @@ impl<B: Backend> Scheduler<B> {
         if is_review_due {
             self.review_at = now + reclaim::REVIEW_PERIOD;
             Vec::from_iter(self.queues.keys().cloned()).iter().for_each(|needs| self.explain_waits(needs));
+            self.take_back_excess(now);
             self.reclaim(now);
         }
         self.review_sharing(now);
         self.review_stock(now);
         self.hear_stock(now);
+    }
+
+    fn has_reviews(&self) -> bool {
+        !self.queues.is_empty() || self.limits.passed().next().is_some()
     }
 
     pub fn poll(&mut self) -> Option<(Session, Reply)> {
@@ -454,7 +468,7 @@ impl<B: Backend> Scheduler<B> {
             self.sharing.review_at(waiting),
             self.stock.review_at,
             self.dormancy.review_at,
-            waiting.then_some(self.review_at),
+            self.has_reviews().then_some(self.review_at),
         ]
         .into_iter()
         .flatten()
@@ -525,7 +539,7 @@ impl<B: Backend> Scheduler<B> {
         // Blank engines are of the orchestrator's own release.
         let (may_be_blank, version) =
             (run.other_version.is_none(), run.other_version.as_deref().unwrap_or(VERSION).into());
-        let program = run.program;
+        let (program, is_inherited) = (run.program, run.is_inherited);
         let (delay, badge) = (run.waiting(key.engine).delay, self.badge(key.session, key.engine, key));
         let launch = Launch {
             key,
@@ -537,6 +551,7 @@ impl<B: Backend> Scheduler<B> {
             badge,
             gpu_sharers: Vec::new(),
             program,
+            is_inherited,
         };
         if self.is_kept_for_short_runs(rank, needs) {
             self.block(needs, headroom::REASON.to_owned(), Needs::default(), Obstacle::Headroom);
@@ -552,7 +567,7 @@ impl<B: Backend> Scheduler<B> {
             // The run isn't told of a shortage that is about to end.
             Placement::Full { among, .. } if self.stock.give_way(&mut self.backend, &among) => return false,
             Placement::Full { among, .. }
-                if rank.priority.0 > Priority::Ahead && self.end_runner_for(key.session, &among) =>
+                if rank.priority.0 > Priority::Ahead && self.end_runner_for(key.session, needs, &among) =>
             {
                 return false;
             }
@@ -575,7 +590,7 @@ impl<B: Backend> Scheduler<B> {
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
                 self.hold(
                     key,
-                    Engine { runner: Some(key.engine), granted_at: Some(now), ..Engine::new(launch.needs, true) },
+                    Engine { runner: Some(key.engine), granted_at: Some(now), grant: Some(self.grants), ..Engine::new(launch.needs, true) },
                 );
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }

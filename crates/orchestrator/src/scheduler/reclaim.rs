@@ -1,10 +1,11 @@
 //! Asks runs to give engines back. The runs choose which, since only they know what each is doing.
 
+use super::rivals::Rivals;
+use super::run::Seniority;
 use super::{Obstacle, Run, Scheduler};
 use crate::backend::{Backend, Key};
 use crate::protocol::{Reply, Session};
 use offshoot_fleet::{EngineId, Priority};
-use offshoot_graph::Needs;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ const WORK_PATIENCE: Duration = Duration::from_secs(30);
 /// A pool gives way between items. Only a run that can't go on has one cut short, and only after this long.
 const POOL_PATIENCE: Duration = Duration::from_secs(120);
 /// How long a run that had nothing to give is left alone.
-const RESPITE: Duration = Duration::from_secs(5);
+pub(super) const RESPITE: Duration = Duration::from_secs(5);
 
 impl<B: Backend> Scheduler<B> {
     pub(super) fn reclaim(&mut self, now: Duration) {
@@ -29,16 +30,25 @@ impl<B: Backend> Scheduler<B> {
             let rank = if first.priority.0 == Priority::Essential { first } else { self.next_in_line(needs)?.rank };
             Some((
                 rank,
+                needs,
                 &queue.blocked_by.as_ref().filter(|it| it.obstacle != Obstacle::Processors)?.among,
                 queue.granted_at,
             ))
         });
         let mut heads: Vec<_> = heads.filter(|(rank, ..)| rank.priority.0 > Priority::Ahead).collect();
         heads.sort();
-        let mut heads: Vec<_> = heads.into_iter().map(|(rank, among, at)| (rank, among.clone(), at)).collect();
-        heads.dedup_by(|later, earlier| later.1 == earlier.1);
+        let mut reviewed = Vec::new();
+        for (rank, needs, among, granted_at) in heads {
+            let rivals = self.rivals(needs, among);
+            if reviewed.last().is_none_or(|(_, last, _)| *last != rivals) {
+                reviewed.push((rank, rivals, granted_at));
+            }
+            if reviewed.len() == KINDS_REVIEWED_MAX {
+                break;
+            }
+        }
         let mut unyielding = BTreeSet::new();
-        for (rank, among, granted_at) in heads.into_iter().take(KINDS_REVIEWED_MAX) {
+        for (rank, rivals, granted_at) in reviewed {
             let since = self.runs[&rank.key.session].waiting(rank.key.engine).since;
             let wait = Wait {
                 session: rank.key.session,
@@ -48,7 +58,7 @@ impl<B: Backend> Scheduler<B> {
                 stalled: now - since.max(granted_at),
             };
             if wait.waited >= PATIENCE {
-                unyielding.extend(self.make_room(now, &wait, &among));
+                unyielding.extend(self.make_room(now, &wait, &rivals));
             }
             if wait.essential && wait.stalled >= PATIENCE {
                 self.clear_a_machine(rank.key);
@@ -72,58 +82,66 @@ impl<B: Backend> Scheduler<B> {
     }
 
     /// Gives the runs that have been asked for an engine before, and have given none.
-    fn make_room(&mut self, now: Duration, wait: &Wait, among: &Needs) -> Vec<Session> {
-        let holders = self.runs.iter().map(|(&session, run)| Holder { session, run, held: run.held_among(among) });
-        let holders: Vec<_> = holders.filter(|holder| holder.held > 0 && holder.session != wait.session).collect();
+    fn make_room(&mut self, now: Duration, wait: &Wait, rivals: &Rivals) -> Vec<Session> {
+        // A holder may be waiting for any of these.
+        let others = self.runs.iter().filter(|(session, run)| **session != wait.session && run.holds_among(&rivals.among));
+        let holders =
+            others.clone().map(|(&session, run)| Holder { session, run, held: self.rivals_of(session, run, rivals) });
+        let holders: Vec<_> = holders.filter(|holder| !holder.held.is_empty()).collect();
         let rested = |at: Option<Duration>| at.is_none_or(|at| at + RESPITE <= now);
         // Idle engines cost nothing to lose, so they go first.
         let mut asked: Vec<_> = holders
             .iter()
             .filter(|holder| rested(holder.run.tidied_at))
-            .map(|holder| (holder.session, Priority::Ahead))
+            .map(|holder| (holder.session, Priority::Ahead, holder.held.clone()))
             .collect();
         let mut unyielding = Vec::new();
         if wait.waited >= PATIENCE + REVIEW_PERIOD {
             let waiter = &self.runs[&wait.session];
             let candidates =
                 || holders.iter().filter(|holder| rested(holder.run.pressed_at) && !holder.run.is_shrinking());
-            let deadlocked = holders.iter().all(|holder| holder.run.is_stuck())
-                && !holders.iter().any(|holder| holder.run.is_shrinking())
-                && !waiter.is_shrinking();
+            let deadlocked = others.clone().all(|(_, run)| run.is_stuck() && !run.is_shrinking()) && !waiter.is_shrinking();
             let patience = if deadlocked { PATIENCE } else { WORK_PATIENCE };
             let younger = candidates()
                 .filter(|holder| wait.essential && wait.stalled >= patience && holder.run.is_stuck())
-                .map(|holder| (holder.run.seniority(), holder.session))
-                .filter(|place| *place > (waiter.seniority(), wait.session));
+                .filter(|holder| holder.place() > (waiter.seniority(), wait.session));
             if wait.essential && wait.stalled >= patience + RESPITE {
                 let pressed_in_vain = candidates().filter(|holder| holder.run.pressed_at.is_some());
                 unyielding.extend(pressed_in_vain.map(|holder| holder.session));
             }
-            let fair_share = waiter.held_among(among) + 1;
+            let fair_share = self.rivals_of(wait.session, waiter, rivals).len() + 1;
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
                 true if holder.run.team == waiter.team && holder.run.goes_before(waiter, wait.essential) => false,
-                true => holder.held > fair_share,
-                false => holder.held > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
+                true => holder.held.len() > fair_share,
+                false => holder.held.len() > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
             };
-            let is_overdue = |holder: &Holder| match holder.run.offers_among(among) {
+            let is_overdue = |holder: &Holder| match holder.held.iter().any(|it| holder.run.engines[it].is_offered) {
                 true => wait.essential && wait.waited >= POOL_PATIENCE,
                 false => wait.waited >= WORK_PATIENCE,
             };
-            let greedy = candidates().filter(|holder| is_overdue(holder) && has_too_many(holder));
-            let youngest = younger.max().map(|(_, session)| (session, Priority::Essential));
-            asked.extend(
-                youngest.or_else(|| Some((greedy.max_by_key(|holder| holder.held)?.session, Priority::Wanted))),
-            );
+            let greedy = Vec::from_iter(candidates().filter(|holder| is_overdue(holder) && has_too_many(holder)));
+            if let Some(youngest) = younger.max_by_key(|holder| holder.place()) {
+                asked.push((youngest.session, Priority::Essential, youngest.held.clone()));
+            } else if !greedy.is_empty() {
+                // Any other place would go straight back to its run, whose work would then restart without end.
+                let needs = &waiter.waiting(wait.engine).needs;
+                let machines = rivals.machines.as_ref().and_then(|_| self.backend.worth_ending(needs, wait.essential));
+                let useful = Rivals { among: rivals.among.clone(), machines };
+                let greedy = greedy.into_iter().map(|it| (it, self.rivals_of(it.session, it.run, &useful)));
+                let greediest = greedy.filter(|(_, engines)| !engines.is_empty()).max_by_key(|(it, _)| it.held.len());
+                asked.extend(greediest.map(|(holder, engines)| (holder.session, Priority::Wanted, engines)));
+            }
         }
-        for (session, up_to) in asked {
+        for (session, up_to, engines) in asked {
             if up_to == Priority::Essential {
                 self.owed = Some(Key { session: wait.session, engine: wait.engine });
             }
             if let Some(run) = self.runs.get_mut(&session) {
                 *(if up_to == Priority::Ahead { &mut run.tidied_at } else { &mut run.pressed_at }) = Some(now);
             }
-            self.reply(session, Reply::Reclaim { among: among.clone(), up_to });
+            let holders = rivals.machines.is_some().then_some(engines);
+            self.reply(session, Reply::Reclaim { among: rivals.among.clone(), up_to, holders });
         }
         unyielding
     }
@@ -156,5 +174,11 @@ struct Wait {
 struct Holder<'a> {
     session: Session,
     run: &'a Run,
-    held: usize,
+    held: BTreeSet<EngineId>,
+}
+
+impl Holder<'_> {
+    fn place(&self) -> (Seniority, Session) {
+        (self.run.seniority(), self.session)
+    }
 }

@@ -22,6 +22,8 @@ const PRESUMED_TIME: Duration = Duration::from_secs(4);
 pub(super) struct Run {
     /// On the scheduler's clock, so negative for a run that is older than the scheduler.
     pub born_ms: i128,
+    /// As in [`crate::backend::Launch::is_inherited`].
+    pub is_inherited: bool,
     pub team: TeamName,
     /// As in [`crate::backend::Launch::program`].
     pub program: Option<u64>,
@@ -80,11 +82,16 @@ pub(super) struct Engine {
     pub runner: Option<RunnerId>,
     /// When it was granted, until it has arrived.
     pub granted_at: Option<Duration>,
+    /// Its number among this orchestrator's grants.
+    pub grant: Option<u64>,
+    /// When its run was last asked for it as an [excess](super::excess).
+    pub asked_back_at: Option<Duration>,
 }
 
 impl Engine {
     pub fn new(needs: Needs, confirmed: bool) -> Self {
-        Self { needs, confirmed, stopping: false, is_offered: false, runner: None, granted_at: None }
+        let (runner, granted_at, grant, asked_back_at) = Default::default();
+        Self { needs, confirmed, stopping: false, is_offered: false, runner, granted_at, grant, asked_back_at }
     }
 }
 
@@ -227,11 +234,7 @@ impl Run {
             || self.priority == waiter.priority && !is_essential && self.length < waiter.length
     }
 
-    pub fn offers_among(&self, among: &Needs) -> bool {
-        self.engines.values().any(|engine| engine.is_offered && is_among(&engine.needs, among))
-    }
-
-    pub fn held_among(&self, among: &Needs) -> usize {
-        self.engines.values().filter(|engine| is_among(&engine.needs, among)).count()
+    pub fn holds_among(&self, among: &Needs) -> bool {
+        self.engines.values().any(|engine| is_among(&engine.needs, among))
     }
 }

@@ -197,6 +197,7 @@ impl<B: Backend> Server<B> {
                     if hello.first {
                         self.scheduler.open_census(hello.session);
                     }
+                    self.scheduler.note_run_age(now, hello.session, Duration::from_millis(hello.run_age_ms));
                     self.scheduler.set_version(hello.session, hello.version);
                     self.scheduler.join_team(hello.session, &hello.team);
                     self.scheduler.name_program(hello.session, &hello.team, &hello.run);
@@ -213,7 +214,7 @@ impl<B: Backend> Server<B> {
                         shuns: true,
                         offers: true,
                         quiesces: true,
-                        paces: false,
+                        ..Welcome::default()
                     };
                     _ = replies.try_send(Reply::Welcome(welcome));
                     self.connections.insert(hello.session, replies);

@@ -84,7 +84,7 @@ impl Rig {
     }
 
     fn wakes(&mut self, session: u64) -> bool {
-        let replies = self.ask(session, Request::Wake { engine: 7, runner: FIRST.engine });
+        let replies = self.ask(session, Request::Wake { engine: 7, runner: FIRST.engine, relents: false });
         self.ask(session, Request::Noted { engine: 7 });
         let is_posted = self.scheduler.poll_posting().is_some_and(|(to, posting)| (to, posting.engine) == (FIRST, 7));
         assert_eq!(matches!(replies[..], [Reply::Woken { machine: FIRST, .. }]), is_posted);
@@ -149,7 +149,7 @@ fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken()
     rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
     rig.connect(2, "another");
     rig.start(2, 1, Priority::Ahead);
-    rig.ask(1, Request::Wake { engine: 7, runner: FIRST.engine });
+    rig.ask(1, Request::Wake { engine: 7, runner: FIRST.engine, relents: false });
     rig.start(2, 2, Priority::Wanted);
     assert_eq!(rig.stops(), []);
     rig.ask(1, Request::Spare { engine: 7, is_irreplaceable: false });
@@ -157,11 +157,31 @@ fn it_gives_way_to_a_request_that_something_waits_for_unless_it_is_being_woken()
 }
 
 #[test]
+fn one_that_never_reports_gives_way_once_its_caller_relents() {
+    for root in [1, 2] {
+        let mut rig = Rig::new();
+        rig.scheduler.report(rig.now, Report::Unaccounted { key: FIRST, reason: "its host has gone".into() });
+        if root == 1 {
+            rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });
+        } else {
+            rig.scheduler.disconnect(rig.now, FIRST.session);
+            rig.connect(2, "run");
+        }
+        rig.ask(root, Request::Wake { engine: 7, runner: FIRST.engine, relents: false });
+        rig.start(root, 8, Priority::Essential);
+        assert_eq!(rig.stops(), []);
+        let replies = rig.ask(root, Request::Wake { engine: 7, runner: FIRST.engine, relents: true });
+        assert_eq!(rig.stops(), [FIRST]);
+        assert!(matches!(replies[..], [Reply::Refused { engine: 7, .. }]), "{replies:?}");
+    }
+}
+
+#[test]
 fn a_call_for_one_that_has_not_come_back_after_a_restart_is_refused() {
     let mut rig = Rig::empty();
     rig.scheduler.gathering_time = Duration::from_secs(3);
     rig.connect(2, "run");
-    assert!(rig.ask(2, Request::Wake { engine: 7, runner: FIRST.engine }).is_empty());
+    assert!(rig.ask(2, Request::Wake { engine: 7, runner: FIRST.engine, relents: false }).is_empty());
     while rig.now < rig.scheduler.gathering_time {
         assert!(rig.scheduler.poll().is_none());
         rig.wait(rig.scheduler.poll_timeout().expect("it will look again") - rig.now);

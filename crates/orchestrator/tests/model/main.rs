@@ -2,6 +2,7 @@
 
 mod admission;
 mod dormancy;
+mod holders;
 mod kept_room;
 mod programs;
 mod quiet;

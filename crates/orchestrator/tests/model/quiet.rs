@@ -138,7 +138,7 @@ impl World {
             }
             13..17 if let Some(machine) = self.pick(|it| !it.is_working) => {
                 let engine = self.new_engine();
-                self.ask(Request::Wake { engine, runner: machine.engine });
+                self.ask(Request::Wake { engine, runner: machine.engine, relents: false });
             }
             17..40 => self.stop_one(),
             40 if let Some(key) = self.pick(|_| true) => {

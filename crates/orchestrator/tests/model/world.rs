@@ -40,6 +40,9 @@ pub struct Cloud {
     pub crashes_until: Duration,
     /// Until when engines are accepted, and never heard of again.
     pub swallows_until: Duration,
+    /// The engines with this tag have one host, with this many places.
+    pub small_host: Option<(&'static str, usize)>,
+    on_small_host: BTreeSet<Key>,
     pub starts: u32,
     pub live_peak: usize,
     /// How long each engine that has ended was paid for.
@@ -62,6 +65,12 @@ impl Backend for Cloud {
         if self.now < self.refuses_until {
             return Placement::Refused { reason: "out of stock".into(), permanent: false };
         }
+        if let Some((_, places)) = self.small_host.filter(|(tag, _)| launch.needs.tags == [*tag]) {
+            if self.on_small_host.len() == places {
+                return Placement::Full { reason: "its host is full".into(), among: Needs::default() };
+            }
+            self.on_small_host.insert(launch.key);
+        }
         self.starts += 1;
         self.live.insert(launch.key, self.now);
         self.live_peak = self.live_peak.max(self.live.len());
@@ -76,6 +85,14 @@ impl Backend for Cloud {
 
     fn stop(&mut self, key: Key, _grace: Duration) {
         self.after(PROCESS_TIME, Event::Gone(key));
+    }
+
+    fn holders(&self, _needs: &Needs) -> Option<BTreeSet<Key>> {
+        self.small_host.map(|_| self.on_small_host.clone())
+    }
+
+    fn worth_ending(&self, needs: &Needs, _is_essential: bool) -> Option<BTreeSet<Key>> {
+        self.holders(needs)
     }
 }
 
@@ -241,6 +258,7 @@ impl World {
                 return Some(run as usize);
             }
             Event::Gone(key) => {
+                self.cloud().on_small_host.remove(&key);
                 let since = self.cloud().live.remove(&key);
                 self.cloud().charges.extend(since.map(|since| now - since));
                 self.scheduler.report(now, Report::Gone { key });

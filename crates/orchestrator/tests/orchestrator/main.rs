@@ -5,6 +5,7 @@ mod cluster;
 mod command;
 mod hosts;
 mod kubernetes;
+mod ledger;
 mod local;
 mod service;
 mod support;

@@ -85,7 +85,7 @@ impl World<'_> {
             Order::Dormancy(DormancyOrder::Discard { runner }) if self.scenario.timing.release_kills => {
                 self.end_runner(runner)
             }
-            Order::Dormancy(DormancyOrder::Discard { .. }) => {}
+            Order::Dormancy(DormancyOrder::Discard { .. } | DormancyOrder::Relent { .. }) => {}
             Order::Release { engine, unused, silent } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);

@@ -17,7 +17,8 @@ const SHORTAGE_TIME: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Trust {
     Sound,
-    /// An engine there is late, or has just left for a shortage, so it gets more only if the others are full.
+    /// An engine there is late, has just left for a shortage or has failed another run, so it gets more only if the
+    /// others are full.
     Slow,
     /// It gets none, unless no other host would do.
     Failing,
@@ -33,9 +34,11 @@ pub(super) struct Health {
 
 struct Trouble {
     rest: Duration,
+    /// The end of its rest for all runs. One run's failures may be its own fault, such as a root that no engine can
+    /// reach, so only a further run's first failure moves it.
     until: Duration,
-    /// Whose engine failed last.
-    session: Session,
+    /// The same for each run whose engine has failed.
+    failed: BTreeMap<Session, Duration>,
 }
 
 impl Health {
@@ -64,13 +67,18 @@ impl Health {
     }
 
     fn fail(&mut self, now: Duration, key: Key) -> bool {
-        let rest = match &self.trouble {
-            None => REST_MIN,
-            // One run's failures may be its own fault, such as a root that no engine can reach.
-            Some(trouble) if trouble.session == key.session || now < trouble.until => trouble.rest,
-            Some(trouble) => (trouble.rest * 2).min(REST_MAX),
-        };
-        self.trouble.replace(Trouble { rest, until: now + rest, session: key.session }).is_none()
+        let is_first = self.trouble.is_none();
+        let Trouble { rest, until, failed } =
+            self.trouble.get_or_insert(Trouble { rest: REST_MIN, until: Duration::ZERO, failed: BTreeMap::new() });
+        if !is_first && !failed.contains_key(&key.session) {
+            if *until <= now {
+                *rest = (*rest * 2).min(REST_MAX);
+            }
+            *until = now + *rest;
+        }
+        failed.retain(|_, until| now < *until + REST_MAX);
+        failed.insert(key.session, now + *rest);
+        is_first
     }
 
     pub fn ran_short(&mut self, now: Duration) {
@@ -81,10 +89,19 @@ impl Health {
         self.trouble.is_some()
     }
 
-    /// After its rest, a failing host is tried with one engine.
     pub fn trust(&self, now: Duration) -> Trust {
+        self.trust_for(now, None)
+    }
+
+    /// After its rest, a failing host is tried with one engine. The runs that have failed there don't use up that trial.
+    pub fn trust_for(&self, now: Duration, session: Option<Session>) -> Trust {
+        let is_barred = |Trouble { until, failed, .. }: &Trouble| match session.and_then(|it| failed.get(&it)) {
+            Some(own) => now < *own.max(until) || !self.starting.is_empty(),
+            None => now < *until || self.starting.keys().any(|key| !failed.contains_key(&key.session)),
+        };
         match &self.trouble {
-            Some(trouble) if now < trouble.until || !self.starting.is_empty() => Trust::Failing,
+            Some(trouble) if is_barred(trouble) => Trust::Failing,
+            Some(trouble) if trouble.failed.values().any(|&until| now < until) || !self.starting.is_empty() => Trust::Slow,
             _ if self.starting.values().any(|&begins_at| now >= begins_at + LATE) => Trust::Slow,
             _ if now < self.short_until => Trust::Slow,
             _ => Trust::Sound,
@@ -108,7 +125,9 @@ mod tests {
         for (run, rest) in [(1, 2), (1, 2), (2, 4), (3, 8)] {
             health.launched(key(run), now);
             health.ended(now, key(run));
-            assert_eq!(health.trust(now + (rest - 1) * SECOND), Trust::Failing);
+            let during = now + (rest - 1) * SECOND;
+            assert_eq!(health.trust_for(during, Some(Session(run))), Trust::Failing);
+            assert_eq!(health.trust(during), if run == 1 { Trust::Slow } else { Trust::Failing });
             now += rest * SECOND;
             assert_eq!(health.trust(now), Trust::Sound);
         }
@@ -125,6 +144,6 @@ mod tests {
         assert!(!health.stopped(SECOND, key(1)));
         assert_eq!([health.trust(SECOND), health.trust(LATE)], [Trust::Sound, Trust::Slow]);
         assert!(health.stopped(LATE, key(2)));
-        assert_eq!(health.trust(LATE), Trust::Failing);
+        assert_eq!(health.trust_for(LATE, Some(Session(2))), Trust::Failing);
     }
 }

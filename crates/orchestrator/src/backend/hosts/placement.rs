@@ -54,6 +54,10 @@ impl Offer {
         self.tags.iter().any(|tag| tag == SPOT_TAG)
     }
 
+    pub fn set_disk(&mut self, bytes: u64) {
+        self.amounts[DISK] = bytes;
+    }
+
     /// How many of its GPUs such an engine gets. A tag alone also suits a host that gives out none.
     pub fn gpus_for(&self, needs: &Needs) -> u64 {
         needs.gpus.unwrap_or(needs.gpu_count().min(self.amounts[GPUS]))
@@ -132,6 +136,15 @@ impl Machine {
         self.engines.insert(key, needs);
     }
 
+    pub fn set_disk(&mut self, bytes: u64) {
+        self.offer.set_disk(bytes);
+        self.used[DISK] = self.engines.values().map(|needs| self.offer.taken_by(needs)[DISK]).fold(0, u64::saturating_add);
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.engines.contains_key(&key)
+    }
+
     pub fn note_program(&mut self, program: u64) {
         self.programs.retain(|&other| other != program);
         self.programs.insert(0, program);
@@ -151,6 +164,14 @@ impl Machine {
         }
         let is_in_the_way = |key: &Key| self.offer.is_in_the_way(&self.engines[key], needs, self.used);
         rest.has_room(needs, rest.used).then(|| self.offered.iter().copied().filter(is_in_the_way).collect())
+    }
+
+    /// The engines that take some of what `needs` lacks. If the room is only being kept for another, any engine's end
+    /// brings its turn nearer.
+    fn holders(&self, needs: &Needs) -> impl Iterator<Item = Key> {
+        let is_kept = self.has_room(needs, self.used);
+        let holds = move |other| is_kept || self.offer.is_in_the_way(other, needs, self.used);
+        self.engines.iter().filter(move |(_, other)| holds(other)).map(|(&key, _)| key)
     }
 
     /// It counts no further than `enough`, and no GPU that is partly taken.
@@ -209,7 +230,7 @@ impl Machine {
         let [engines, cpus, ..] = self.used;
         let load = (u128::from(engines.max(cpus)) + 1) * FULL_LOAD / u128::from(self.offer.amounts[CPUS].max(1));
         let lost_at = self.lost_at.get(&session).copied().filter(|&at| now < at + SHUNNED_TIME);
-        (self.health.trust(now), kept, wasteful, lost_at, self.offer.is_spot() || load > FULL_LOAD, load)
+        (self.health.trust_for(now, Some(session)), kept, wasteful, lost_at, self.offer.is_spot() || load > FULL_LOAD, load)
     }
 }
 
@@ -231,10 +252,14 @@ pub(super) enum Choice {
 }
 
 impl Fleet<'_> {
-    /// Failing hosts count only if there is no other.
     fn suiting(&self, needs: &Needs) -> Vec<(u64, &Machine)> {
+        self.suiting_for(None, needs)
+    }
+
+    /// Failing hosts count only if there is no other.
+    fn suiting_for(&self, session: Option<Session>, needs: &Needs) -> Vec<(u64, &Machine)> {
         let mut hosts: Vec<_> = self.hosts.iter().copied().filter(|(_, machine)| machine.offer.suits(needs)).collect();
-        let works = |(_, machine): &(u64, &Machine)| machine.health.trust(self.now) < Trust::Failing;
+        let works = |(_, machine): &(u64, &Machine)| machine.health.trust_for(self.now, session) < Trust::Failing;
         if hosts.iter().any(works) {
             hosts.retain(works);
         }
@@ -255,7 +280,7 @@ impl Fleet<'_> {
         if let Some((id, machine)) = self.roomiest(session, needs, &reserved, None) {
             return if machine.starts.is_spent() { Choice::Busy } else { Choice::Host(id) };
         }
-        match &self.suiting(needs)[..] {
+        match &self.suiting_for(Some(session), needs)[..] {
             [] => Choice::Unsuited,
             full => Choice::Full(full.len(), rivals(full, needs)),
         }
@@ -286,7 +311,7 @@ impl Fleet<'_> {
         reserved: &BTreeMap<u64, Amounts>,
         except: Option<u64>,
     ) -> Option<(u64, &Machine)> {
-        let roomy = self.suiting(needs).into_iter().filter(|&(id, machine)| {
+        let roomy = self.suiting_for(Some(session), needs).into_iter().filter(|&(id, machine)| {
             let taken = sum(machine.used, reserved.get(&id).copied().unwrap_or_default());
             Some(id) != except && machine.has_room(needs, taken)
         });
@@ -296,15 +321,18 @@ impl Fleet<'_> {
         })
     }
 
-    /// On a host whose room is only being kept for another, any engine's end brings its turn nearer.
     pub fn holders(&self, needs: &Needs) -> BTreeSet<Key> {
-        let mut holders = BTreeSet::new();
-        for (_, machine) in self.suiting(needs) {
-            let is_kept = machine.has_room(needs, machine.used);
-            let holds = |other| is_kept || machine.offer.is_in_the_way(other, needs, machine.used);
-            holders.extend(machine.engines.iter().filter(|(_, other)| holds(other)).map(|(&key, _)| key));
+        self.suiting(needs).into_iter().flat_map(|(_, machine)| machine.holders(needs)).collect()
+    }
+
+    /// Room is kept only for an essential request, and on one host. Elsewhere one engine's end must be enough.
+    pub fn worth_ending(&self, needs: &Needs, is_essential: bool) -> BTreeSet<Key> {
+        let kept = self.likeliest(needs).filter(|_| is_essential).map(|(id, _)| id);
+        let mut engines = BTreeSet::new();
+        for (id, machine) in self.suiting(needs) {
+            engines.extend(machine.holders(needs).filter(|&key| kept == Some(id) || machine.has_room_without(key, needs)));
         }
-        holders
+        engines
     }
 
     pub fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
@@ -491,6 +519,23 @@ mod tests {
             |needs| Some(Vec::from_iter(fleet(&machines).each_would_make_room(&needs)?.iter().map(|it| it.engine)));
         assert_eq!([cpus(1), cpus(2), cpus(4)].map(engines), [Some(vec![0, 1]), Some(vec![1]), Some(vec![])]);
         assert_eq!(engines(Needs::default()), None);
+    }
+
+    #[test]
+    fn an_engine_is_worth_ending_only_if_its_room_would_not_go_straight_back() {
+        let machines = [machine(&[], 4, 0, &[cpus(1), cpus(3)])];
+        let engines = |is_essential| fleet(&machines).worth_ending(&cpus(2), is_essential).into_iter().map(|it| it.engine);
+        assert_eq!([true, false].map(engines).map(Vec::from_iter), [vec![0, 1], vec![1]]);
+    }
+
+    #[test]
+    fn a_host_that_has_failed_one_run_still_serves_another_that_has_no_room_elsewhere() {
+        let mut machines = [machine(&[], 4, 0, &[]), machine(&[], 4, 0, &[cpus(3)])];
+        let key = Key { session: Session(1), engine: 9 };
+        machines[0].health.launched(key, Duration::ZERO);
+        machines[0].health.ended(Duration::ZERO, key);
+        machines[0].health.launched(key, Duration::ZERO);
+        assert_eq!([cpus(1), cpus(2)].map(|needs| outcome(&machines, &needs, &[])), ["host 1", "host 0"]);
     }
 
     #[test]

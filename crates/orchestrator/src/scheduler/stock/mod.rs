@@ -321,6 +321,7 @@ impl Stock {
             desk: Some(desk.pass_for(key)),
             badge: None,
             program: None,
+            is_inherited: false,
         };
         let placement = backend.start(&launch, passed_over);
         if matches!(placement, Placement::Started) {
