@@ -116,7 +116,8 @@ fn a_pinned_engine_is_never_given_back() {
         }
         story.queue(item(4, early, 0));
         assert_eq!(story.wait(10), Vec::from_iter((!pinned).then_some(Decision::Evict { engine: deploy })));
-        let reclaimed = story.notice(Notice::Reclaim { among: Needs::default(), up_to: Priority::Essential, holders: None });
+        let reclaimed =
+            story.notice(Notice::Reclaim { among: Needs::default(), up_to: Priority::Essential, holders: None });
         assert_eq!(reclaimed, [Decision::Evict { engine: early }]);
     }
 }

@@ -259,7 +259,9 @@ impl Task {
         };
         let mut successor = std::pin::pin!(successor_after(heard));
         let wake = |(engine, (runner, relents)): (EngineId, (RunnerId, bool))| {
-            [DormancyOrder::Wake { engine, runner }].into_iter().chain(relents.then_some(DormancyOrder::Relent { engine }))
+            [DormancyOrder::Wake { engine, runner }]
+                .into_iter()
+                .chain(relents.then_some(DormancyOrder::Relent { engine }))
         };
         orders.splice(..0, std::mem::take(&mut self.calls).into_iter().flat_map(wake).map(Order::Dormancy).map(Some));
         orders.splice(..0, self.unquiet.take().map(|roots| Some(Order::Quiesce { roots })));

@@ -371,7 +371,7 @@ impl Agent {
         let mut cores = own_cores();
         let is_known =
             self.engines.iter().all(|(key, (needs, _))| needs.cpus.is_none() || self.cores.contains_key(key))
-            && self.survey.borrow().others.iter().all(|(_, needs)| needs.cpus.is_none());
+                && self.survey.borrow().others.iter().all(|(_, needs)| needs.cpus.is_none());
         if cores.is_empty() || cores.len() as u64 != self.join.offer.amounts[1] || !is_known {
             return Vec::new();
         }

@@ -109,7 +109,9 @@ fn living_record(folder: &Path) -> Option<(File, Record)> {
 
 /// Those of these engines that live, whoever started them.
 pub(crate) fn living(scratch: &Path, among: impl Fn(&Key) -> bool) -> impl Iterator<Item = (Key, Record)> {
-    folders(scratch).filter(move |(key, _)| among(key)).filter_map(|(key, folder)| Some((key, living_record(&folder)?.1)))
+    folders(scratch)
+        .filter(move |(key, _)| among(key))
+        .filter_map(|(key, folder)| Some((key, living_record(&folder)?.1)))
 }
 
 pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {

@@ -290,7 +290,10 @@ impl Processes {
         }
     }
 
-    pub async fn chore<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    pub async fn chore<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let _permit = self.0.chores.acquire().await;
         tokio::task::spawn_blocking(work).await?
     }

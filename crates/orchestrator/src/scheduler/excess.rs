@@ -26,7 +26,8 @@ impl<B: Backend> Scheduler<B> {
             }));
             let granted = working.iter().filter(|(_, it)| it.grant.is_some()).count();
             let excess = working.len().saturating_sub(quota.engines as usize).min(granted);
-            let pending = working.extract_if(.., |(_, it)| it.asked_back_at.is_some_and(|at| now < at + RESPITE)).count();
+            let pending =
+                working.extract_if(.., |(_, it)| it.asked_back_at.is_some_and(|at| now < at + RESPITE)).count();
             working.sort_by_key(|(key, it)| (it.asked_back_at, Reverse((it.grant, key.engine))));
             for key in Vec::from_iter(working.iter().take(excess.saturating_sub(pending)).map(|(key, _)| *key)) {
                 self.engine(key).into_iter().for_each(|engine| engine.asked_back_at = Some(now));

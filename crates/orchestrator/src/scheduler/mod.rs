@@ -590,7 +590,12 @@ impl<B: Backend> Scheduler<B> {
                 self.queues.entry(launch.needs.clone()).and_modify(|queue| queue.granted_at = now);
                 self.hold(
                     key,
-                    Engine { runner: Some(key.engine), granted_at: Some(now), grant: Some(self.grants), ..Engine::new(launch.needs, true) },
+                    Engine {
+                        runner: Some(key.engine),
+                        granted_at: Some(now),
+                        grant: Some(self.grants),
+                        ..Engine::new(launch.needs, true)
+                    },
                 );
                 self.reply(key.session, Reply::Accepted { engine: key.engine });
             }

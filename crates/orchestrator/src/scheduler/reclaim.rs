@@ -84,7 +84,8 @@ impl<B: Backend> Scheduler<B> {
     /// Gives the runs that have been asked for an engine before, and have given none.
     fn make_room(&mut self, now: Duration, wait: &Wait, rivals: &Rivals) -> Vec<Session> {
         // A holder may be waiting for any of these.
-        let others = self.runs.iter().filter(|(session, run)| **session != wait.session && run.holds_among(&rivals.among));
+        let others =
+            self.runs.iter().filter(|(session, run)| **session != wait.session && run.holds_among(&rivals.among));
         let holders =
             others.clone().map(|(&session, run)| Holder { session, run, held: self.rivals_of(session, run, rivals) });
         let holders: Vec<_> = holders.filter(|holder| !holder.held.is_empty()).collect();
@@ -100,7 +101,8 @@ impl<B: Backend> Scheduler<B> {
             let waiter = &self.runs[&wait.session];
             let candidates =
                 || holders.iter().filter(|holder| rested(holder.run.pressed_at) && !holder.run.is_shrinking());
-            let deadlocked = others.clone().all(|(_, run)| run.is_stuck() && !run.is_shrinking()) && !waiter.is_shrinking();
+            let deadlocked =
+                others.clone().all(|(_, run)| run.is_stuck() && !run.is_shrinking()) && !waiter.is_shrinking();
             let patience = if deadlocked { PATIENCE } else { WORK_PATIENCE };
             let younger = candidates()
                 .filter(|holder| wait.essential && wait.stalled >= patience && holder.run.is_stuck())

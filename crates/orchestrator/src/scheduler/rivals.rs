@@ -27,7 +27,8 @@ impl<B: Backend> Scheduler<B> {
     }
 
     pub(super) fn rivals_of(&self, session: Session, run: &Run, rivals: &Rivals) -> BTreeSet<EngineId> {
-        let held = run.engines.iter().filter(|&(&engine, it)| self.is_rival(Key { session, engine }, &it.needs, rivals));
+        let held =
+            run.engines.iter().filter(|&(&engine, it)| self.is_rival(Key { session, engine }, &it.needs, rivals));
         held.map(|(&engine, _)| engine).collect()
     }
 }

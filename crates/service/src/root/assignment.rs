@@ -265,7 +265,8 @@ impl Assignment {
         command.args(self.no_cache.then_some("--no-cache"));
         command.env(offshoot_orchestrator::protocol::TEAM_VARIABLE, &self.team);
         command.env(offshoot_orchestrator::protocol::SERVED_AS_VARIABLE, &self.id);
-        command.envs(self.submitted_at.map(|at| (offshoot_orchestrator::protocol::SUBMITTED_AT_VARIABLE, at.to_string())));
+        command
+            .envs(self.submitted_at.map(|at| (offshoot_orchestrator::protocol::SUBMITTED_AT_VARIABLE, at.to_string())));
         command.env(offshoot_orchestrator::protocol::PRIORITY_VARIABLE, self.priority.to_string());
         command.envs((!site.pass_env.is_empty()).then(|| (PASS_ENV_VARIABLE, site.pass_env.join(","))));
         command.envs(site.hides_gpus.then_some(("CUDA_VISIBLE_DEVICES", "")));

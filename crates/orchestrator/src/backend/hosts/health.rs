@@ -101,7 +101,9 @@ impl Health {
         };
         match &self.trouble {
             Some(trouble) if is_barred(trouble) => Trust::Failing,
-            Some(trouble) if trouble.failed.values().any(|&until| now < until) || !self.starting.is_empty() => Trust::Slow,
+            Some(trouble) if trouble.failed.values().any(|&until| now < until) || !self.starting.is_empty() => {
+                Trust::Slow
+            }
             _ if self.starting.values().any(|&begins_at| now >= begins_at + LATE) => Trust::Slow,
             _ if now < self.short_until => Trust::Slow,
             _ => Trust::Sound,

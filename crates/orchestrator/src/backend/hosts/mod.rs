@@ -4,12 +4,14 @@
 //! and the host lists those that are left when it returns.
 
 mod health;
+mod others;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::overview::HostState;
 use crate::protocol::{Reply, Session, Welcome};
 use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
+use crate::survey::Survey;
 use crate::transport::{Reader, Writer, within};
 use health::Trust;
 use offshoot_fleet::EngineId;
@@ -54,6 +56,9 @@ pub(crate) struct Join {
     /// It understands [`ToHost::Orphan`].
     #[serde(default)]
     pub orphans: bool,
+    /// As in a [`Survey`].
+    #[serde(default)]
+    pub others: Vec<(Key, Needs)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +78,8 @@ pub(crate) enum FromHost {
     Roots(RootOffer),
     /// The most engines that it may have been sent on this connection. It is sent only if the welcome has `paces`.
     LaunchesMax(u64),
+    /// It is sent when it changes, and only if the welcome has `surveys`.
+    Survey(Survey),
     /// It takes no more engines.
     Leaving,
     Ping,
@@ -106,6 +113,7 @@ struct Host {
     roots: RootPlaces,
     leaving: bool,
     orphans: bool,
+    others: others::Others,
     orders: mpsc::Sender<ToHost>,
 }
 
@@ -158,7 +166,7 @@ impl Hosts {
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
-            (host.describe(state), machine.engines().collect())
+            (host.describe(state), host.own_engines().collect())
         };
         table.hosts.values().map(describe).chain(table.silent.iter().cloned()).collect()
     }
@@ -201,7 +209,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::Welcome(Welcome { paces: true, ..Welcome::default() })]).await?;
+            writer.send(&[Reply::Welcome(Welcome { paces: true, surveys: true, ..Welcome::default() })]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {
@@ -243,9 +251,11 @@ impl Table {
                 roots: RootPlaces::default(),
                 leaving: false,
                 orphans: join.orphans,
+                others: join.others.into(),
                 orders,
             },
         );
+        self.count_others();
         self.report(Report::Room);
         self.connections
     }
@@ -262,6 +272,7 @@ impl Table {
             self.locations.remove(&key);
             self.report(Report::Unaccounted { key, reason: format!("host {:?} went away", host.machine.offer.name) });
         }
+        self.count_others();
         // What was queued for this host may now fit nowhere.
         self.report(Report::Room);
     }
@@ -279,9 +290,10 @@ impl Table {
             FromHost::Leaving => {
                 host.leaving = true;
                 let reason = format!("host {:?} is leaving", host.machine.offer.name);
-                for key in host.machine.engines() {
+                for key in host.own_engines() {
                     _ = self.reports.send(Report::Unaccounted { key, reason: reason.clone() });
                 }
+                self.count_others();
             }
             // A host speaks only for its own engines.
             FromHost::Report(
@@ -310,6 +322,14 @@ impl Table {
                 host.machine.starts.limit = Some(limit);
                 self.report(Report::Room);
             }
+            FromHost::Survey(Survey { others, disk }) => {
+                let kind = Offer { name: String::new(), ..host.machine.offer.clone() };
+                self.offers.iter_mut().filter(|it| **it == kind).for_each(|it| it.set_disk(disk));
+                host.machine.set_disk(disk);
+                host.others.reported = others;
+                self.count_others();
+                self.report(Report::Room);
+            }
             FromHost::Roots(offer) => host.roots.offer = offer,
         }
     }
@@ -323,11 +343,11 @@ impl Table {
         Some(&mut self.hosts.get_mut(self.locations.get(&key)?)?.machine)
     }
 
-    /// It is for good if the fleet has gathered, and has never had such a host.
-    fn refusal(&self, needs: &Needs) -> Placement {
+    /// It is for good if the fleet has gathered, and has had no such host since before the run was accepted.
+    fn refusal(&self, Launch { needs, is_inherited, .. }: &Launch) -> Placement {
         let Fleet { now, hosts, .. } = self.fleet();
         let is_unheard_of = !self.offers.is_empty() && !self.offers.iter().any(|offer| offer.suits(needs));
-        let permanent = is_unheard_of && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
+        let permanent = is_unheard_of && !is_inherited && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
         let mut reason = match hosts.len() {
             0 => "no host has joined the orchestrator".to_owned(),
             count => format!("no host has what it needs, of the {count} that have joined"),
@@ -369,7 +389,7 @@ impl Backend for Hosts {
                     format!("no host that would do has Offshoot {}, as its own or in --releases", launch.version);
                 return Placement::Refused { reason, permanent: false };
             }
-            Choice::Unsuited => return table.refusal(&launch.needs),
+            Choice::Unsuited => return table.refusal(launch),
         };
         let begins_at = fleet.now + launch.delay;
         table.locations.insert(launch.key, id);
@@ -428,6 +448,10 @@ impl Backend for Hosts {
 
     fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         self.0.lock().unwrap().fleet().each_would_make_room(needs)
+    }
+
+    fn worth_ending(&self, needs: &Needs, is_essential: bool) -> Option<BTreeSet<Key>> {
+        Some(self.0.lock().unwrap().fleet().worth_ending(needs, is_essential))
     }
 
     fn note_offer(&mut self, key: Key) {

@@ -138,7 +138,8 @@ impl Machine {
 
     pub fn set_disk(&mut self, bytes: u64) {
         self.offer.set_disk(bytes);
-        self.used[DISK] = self.engines.values().map(|needs| self.offer.taken_by(needs)[DISK]).fold(0, u64::saturating_add);
+        self.used[DISK] =
+            self.engines.values().map(|needs| self.offer.taken_by(needs)[DISK]).fold(0, u64::saturating_add);
     }
 
     pub fn has(&self, key: Key) -> bool {
@@ -230,7 +231,14 @@ impl Machine {
         let [engines, cpus, ..] = self.used;
         let load = (u128::from(engines.max(cpus)) + 1) * FULL_LOAD / u128::from(self.offer.amounts[CPUS].max(1));
         let lost_at = self.lost_at.get(&session).copied().filter(|&at| now < at + SHUNNED_TIME);
-        (self.health.trust_for(now, Some(session)), kept, wasteful, lost_at, self.offer.is_spot() || load > FULL_LOAD, load)
+        (
+            self.health.trust_for(now, Some(session)),
+            kept,
+            wasteful,
+            lost_at,
+            self.offer.is_spot() || load > FULL_LOAD,
+            load,
+        )
     }
 }
 
@@ -330,7 +338,8 @@ impl Fleet<'_> {
         let kept = self.likeliest(needs).filter(|_| is_essential).map(|(id, _)| id);
         let mut engines = BTreeSet::new();
         for (id, machine) in self.suiting(needs) {
-            engines.extend(machine.holders(needs).filter(|&key| kept == Some(id) || machine.has_room_without(key, needs)));
+            engines
+                .extend(machine.holders(needs).filter(|&key| kept == Some(id) || machine.has_room_without(key, needs)));
         }
         engines
     }
@@ -524,7 +533,8 @@ mod tests {
     #[test]
     fn an_engine_is_worth_ending_only_if_its_room_would_not_go_straight_back() {
         let machines = [machine(&[], 4, 0, &[cpus(1), cpus(3)])];
-        let engines = |is_essential| fleet(&machines).worth_ending(&cpus(2), is_essential).into_iter().map(|it| it.engine);
+        let engines =
+            |is_essential| fleet(&machines).worth_ending(&cpus(2), is_essential).into_iter().map(|it| it.engine);
         assert_eq!([true, false].map(engines).map(Vec::from_iter), [vec![0, 1], vec![1]]);
     }
 
