@@ -123,6 +123,15 @@ fn a_pinned_engine_is_never_given_back() {
 }
 
 #[test]
+fn only_an_engine_that_would_help_is_given_back() {
+    let mut story = Story::new();
+    let (early, _late) = (story.place(item(1, ROOT, 0)), story.place(item(2, ROOT, 1)));
+    let reclaim = |up_to| Notice::Reclaim { among: Needs::default(), up_to, holders: Some([early].into()) };
+    assert_eq!(story.notice(reclaim(Priority::Wanted)), []);
+    assert_eq!(story.notice(reclaim(Priority::Essential)), [Decision::Evict { engine: early }]);
+}
+
+#[test]
 fn progress_by_a_rival_puts_off_the_deadline() {
     let mut story = Story::new();
     let busy = story.place(step(1));

@@ -49,11 +49,13 @@ pub struct RunNames {
     pub root: Option<offshoot_fleet::RootName>,
     /// As [`Hello::called_for`], with the run's age.
     pub called: Option<(offshoot_graph::Needs, Duration)>,
+    /// Under its first root.
+    pub began_at: Option<SystemTime>,
 }
 
 impl From<&str> for RunNames {
     fn from(name: &str) -> Self {
-        Self { name: name.to_owned(), id: String::new(), root: None, called: None }
+        Self { name: name.to_owned(), id: String::new(), root: None, called: None, began_at: None }
     }
 }
 
@@ -76,7 +78,7 @@ impl Client {
         let (called_for, age) = run.called.unzip();
         let submitted_at = std::env::var(crate::protocol::SUBMITTED_AT_VARIABLE).ok();
         let submitted_at = submitted_at.and_then(|it| Duration::try_from_secs_f64(it.parse().ok()?).ok());
-        let began_at = submitted_at.and_then(|it| UNIX_EPOCH.checked_add(it));
+        let began_at = submitted_at.and_then(|it| UNIX_EPOCH.checked_add(it)).or(run.began_at);
         let run_age = began_at.and_then(|at| SystemTime::now().duration_since(at).ok());
         let hello = Hello {
             run_age_ms: run_age.unwrap_or_default().as_millis() as u64,

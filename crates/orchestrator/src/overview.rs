@@ -8,11 +8,22 @@ use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 #[derive(Default)]
 pub struct Overview {
     pub hosts: Vec<HostOverview>,
     pub waits: Vec<Wait>,
+    /// How long ago the oldest root began that has gone, and whose engines may still be at work.
+    pub orphans_age: Option<Duration>,
+}
+
+/// The rest of a greeting that asks for an overview.
+#[derive(Deserialize)]
+pub(crate) struct Onlooker {
+    /// A service of 0.5.0 can't read [`Part::Orphans`].
+    #[serde(default)]
+    pub orphans: bool,
 }
 
 /// A host, as an operator sees it.
@@ -66,7 +77,7 @@ impl Overview {
         within(STEP_TIME_MAX, async {
             let (mut reader, mut writer, _) = Dialer::new(url, token, RUNS_NAME)?.dial().await?;
             let greeting =
-                serde_json::json!({ "type": "overview", "version": VERSION, "protocol": PROTOCOL, "token": token });
+                serde_json::json!({ "type": "overview", "version": VERSION, "protocol": PROTOCOL, "token": token, "orphans": true });
             writer.send(&[greeting]).await?;
             reader.welcome().await?;
             let mut overview = Self::default();
@@ -75,6 +86,7 @@ impl Overview {
                     Part::Host(state) => overview.hosts.push(HostOverview { state, engines: BTreeMap::new() }),
                     Part::Engines(run, count) => _ = overview.hosts.last_mut().map(|it| it.engines.insert(run, count)),
                     Part::Wait(wait) => overview.waits.push(wait),
+                    Part::Orphans(age) => overview.orphans_age = Some(age),
                     Part::End => return Ok(overview),
                 }
             }
@@ -82,13 +94,14 @@ impl Overview {
         .await
     }
 
-    pub(crate) fn into_parts(self) -> Vec<Part> {
+    pub(crate) fn into_parts(self, onlooker: Onlooker) -> Vec<Part> {
         let of_host = |HostOverview { state, engines }| {
             let engines = engines.into_iter().map(|(run, count)| Part::Engines(run, count));
             [Part::Host(state)].into_iter().chain(engines)
         };
         let hosts = self.hosts.into_iter().flat_map(of_host);
-        hosts.chain(self.waits.into_iter().map(Part::Wait)).chain([Part::End]).collect()
+        let orphans = self.orphans_age.filter(|_| onlooker.orphans).map(Part::Orphans);
+        hosts.chain(self.waits.into_iter().map(Part::Wait)).chain(orphans).chain([Part::End]).collect()
     }
 }
 
@@ -100,5 +113,6 @@ pub(crate) enum Part {
     /// Of the last host.
     Engines(String, u32),
     Wait(Wait),
+    Orphans(Duration),
     End,
 }

@@ -25,7 +25,7 @@ use offshoot_treatment::Fault;
 use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// What earlier incarnations of the root left.
 #[derive(Debug)]
@@ -131,6 +131,11 @@ impl Store {
     /// 1 for the root that started the run, and one more for each that resumed it.
     pub fn incarnation(&self) -> u32 {
         self.root.as_ref().map_or(0, |root| root.incarnation)
+    }
+
+    /// When the run's first root began.
+    pub fn began_at(&self) -> Option<SystemTime> {
+        Some(UNIX_EPOCH + Duration::from_nanos(self.root.as_ref()?.created_ns.try_into().ok()?))
     }
 
     /// From now on a relative path fails the run for this reason, unless it is an output's and that `may_write`.

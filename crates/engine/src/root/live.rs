@@ -157,7 +157,8 @@ impl Live {
             confinement: offshoot_storage::confinement::current().cloned(),
         };
         let called = launch.kept_turn.as_ref().map(|turn| (turn.comeback.needs.clone(), turn.age));
-        let names = RunNames { name, id: launch.id.clone(), root: launch.root_name, called };
+        let names =
+            RunNames { name, id: launch.id.clone(), root: launch.root_name, called, began_at: root.store.began_at() };
         crate::blobs::connect((runtime, &driver, &runner), &bootstrap, me, Some(&store_base), root.store());
         let (client, local) = connect(runtime, &driver, launch.orchestrator, names, &bootstrap, &scratch.folder)
             .map_err(cannot("use the orchestrator"))?;

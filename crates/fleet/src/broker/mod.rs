@@ -280,7 +280,7 @@ impl Broker {
                     self.failed(engine, format!("an engine ended before it reached the root: {reason}"), false);
                 }
             },
-            Notice::Reclaim { among, up_to, .. } => self.reclaim(among, up_to),
+            Notice::Reclaim { among, up_to, holders } => self.reclaim(among, holders.as_ref(), up_to),
             Notice::GiveWay { engines, keep } => self.give_way(&engines, keep),
             Notice::InTheWay { engines } => self.step_aside(&engines),
             Notice::Contact { is_lost } => self.is_out_of_contact = is_lost,

@@ -88,17 +88,19 @@ impl Broker {
     }
 
     /// Gives way to another run.
-    pub(super) fn reclaim(&mut self, among: Needs, up_to: Priority) {
+    pub(super) fn reclaim(&mut self, among: Needs, holders: Option<&BTreeSet<EngineId>>, up_to: Priority) {
         let mut gave = false;
-        while self.give_back_unused(&among, |queue| queue.order.len()) {
+        while self.give_back_unused(&among, holders, |queue| queue.order.len()) {
             gave = true;
         }
         if !gave && up_to > Priority::Ahead {
             let all = up_to == Priority::Essential;
-            let victim = self.victim(|_, allocation, _| {
-                is_among(&allocation.want.needs, &among) && (all || allocation.criticality > Criticality::Essential)
+            let victim = self.victim(|engine, allocation, _| {
+                is_among(&allocation.want.needs, &among)
+                    && holders.is_none_or(|it| it.contains(&engine))
+                    && (all || allocation.criticality > Criticality::Essential)
             });
-            if !self.give_back_unused(&among, |queue| if all { 0 } else { queue.essential.len() }) {
+            if !self.give_back_unused(&among, holders, |queue| if all { 0 } else { queue.essential.len() }) {
                 victim.into_iter().for_each(|engine| self.evict(engine));
             }
         }
@@ -227,8 +229,8 @@ impl Broker {
         let shortage = kind.shortage.clone().filter(|_| kind.count(&[Stage::Queued]) > 0);
         let essential = urgency.criticality == Criticality::Essential;
         if let Some(Shortage { among, .. }) = &shortage
-            && (self.give_back_unused(among, |queue| queue.order.len())
-                || essential && self.give_back_unused(among, |queue| queue.essential.len()))
+            && (self.give_back_unused(among, None, |queue| queue.order.len())
+                || essential && self.give_back_unused(among, None, |queue| queue.essential.len()))
         {
             return RELEASE_TIME;
         }
@@ -269,15 +271,23 @@ impl Broker {
     }
 
     /// Releases one engine that has no subgraph, from a kind that has more of them than `keep`.
-    fn give_back_unused(&mut self, among: &Needs, keep: impl Fn(&Queue) -> usize) -> bool {
-        let mut kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
-        let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.allocations.queue(needs)))
-        else {
-            return false;
-        };
+    fn give_back_unused(
+        &mut self,
+        among: &Needs,
+        holders: Option<&BTreeSet<EngineId>>,
+        keep: impl Fn(&Queue) -> usize,
+    ) -> bool {
+        let kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
+        let found = kinds.filter(|(needs, kind)| kind.unused() > keep(self.allocations.queue(needs))).find_map(
+            |(needs, kind)| {
+                let mut unused = kind.at(Stage::Idle).iter().chain(kind.at(Stage::Starting));
+                let newest = *unused.rfind(|engine| holders.is_none_or(|it| it.contains(engine)))?;
+                Some((needs, kind, newest))
+            },
+        );
+        let Some((needs, kind, newest)) = found else { return false };
         kind.limit_foresight((kind.unused() - 1).saturating_sub(self.allocations.queue(needs).order.len()));
-        let newest = kind.newest(&[Stage::Starting, Stage::Idle]);
-        newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
+        self.stock.release(self.now, newest);
         // Its kind may now have to wait behind another.
         self.stale = true;
         true

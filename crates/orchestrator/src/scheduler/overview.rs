@@ -6,6 +6,7 @@ use crate::overview::{HostOverview, HostState, Overview, Wait};
 use crate::protocol::Session;
 use offshoot_graph::Needs;
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 /// Of one run.
 const REFUSALS_MAX: usize = 64;
@@ -24,7 +25,7 @@ impl<B: Backend> Scheduler<B> {
     }
 
     /// Each host comes with the back end's names for its engines.
-    pub(crate) fn overview(&self, hosts: Vec<(HostState, Vec<Key>)>) -> Overview {
+    pub(crate) fn overview(&self, now: Duration, hosts: Vec<(HostState, Vec<Key>)>) -> Overview {
         let runs: HashMap<Key, &str> = self.machines().collect();
         let describe = |(state, machines): (_, Vec<Key>)| {
             let mut engines = BTreeMap::new();
@@ -48,7 +49,19 @@ impl<B: Backend> Scheduler<B> {
             }
         }
         let hosts = hosts.into_iter().map(describe).filter(|host| !(host.state.is_silent() && host.engines.is_empty()));
-        Overview { hosts: hosts.collect(), waits }
+        Overview { hosts: hosts.collect(), waits, orphans_age: self.orphans_age(now) }
+    }
+
+    /// As in an [`Overview`]. A root that an earlier orchestrator served may be of any age.
+    pub fn orphans_age(&self, now: Duration) -> Option<Duration> {
+        let ages = self.absent.iter().filter_map(|&(_, session)| {
+            let run = self.runs.get(&session)?;
+            let is_dormant =
+                |&engine| self.dormancy.runners.get(&Key { session, engine }).is_some_and(|it| it.has_reported);
+            let age = run.bootstrap.as_ref().and_then(|_| u64::try_from(now.as_millis() as i128 - run.born_ms).ok());
+            (!run.engines.keys().all(is_dormant)).then(|| age.map_or(Duration::MAX, Duration::from_millis))
+        });
+        ages.chain((now < self.gathering_time).then_some(Duration::MAX)).max()
     }
 
     /// The back end's name for each engine that a run holds, with that run's id at its service.

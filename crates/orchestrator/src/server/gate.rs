@@ -6,6 +6,7 @@ use crate::backend::Key;
 use crate::backend::hosts::Hosts;
 use crate::desk::{self, Desk, Wait};
 use crate::dormitory::{Dormant, Dormitory};
+use crate::overview::Onlooker;
 use crate::protocol::{Credentials, Hello, PROTOCOL, Reply, Request, Session, VERSION};
 use crate::scheduler::ENGINES_PER_RUN_MAX;
 use crate::ticket::BOOTSTRAP_BYTES_MAX;
@@ -48,7 +49,7 @@ enum Visitor<'a> {
     /// A service that has runs without roots.
     Parked,
     /// A service that shows the hosts.
-    Onlooker,
+    Onlooker(Onlooker),
 }
 
 impl Gate {
@@ -87,11 +88,11 @@ impl Gate {
             Ok(Visitor::Host(hosts, join)) => hosts.serve(reader, writer, join).await,
             Ok(Visitor::Replica(hosts)) => crate::roots::serve(reader, writer, hosts).await,
             Ok(Visitor::Parked) => serve_parked(reader, writer, inputs).await,
-            Ok(Visitor::Onlooker) => {
+            Ok(Visitor::Onlooker(onlooker)) => {
                 let (sender, overview) = oneshot::channel();
                 _ = inputs.send(Input::Overview(sender)).await;
                 writer.send(&[Reply::PLAIN_WELCOME]).await?;
-                writer.send(&overview.await.map_err(io::Error::other)?.into_parts()).await
+                writer.send(&overview.await.map_err(io::Error::other)?.into_parts(onlooker)).await
             }
             Err(error) => writer.send(&[Reply::Denied { reason: error.to_string() }]).await,
         }
@@ -149,7 +150,7 @@ impl Gate {
             return Ok(Visitor::Blank(machine));
         }
         if kind == "overview" {
-            return Ok(Visitor::Onlooker);
+            return Ok(Visitor::Onlooker(parse(line)?));
         }
         if kind == "parked" {
             return Ok(Visitor::Parked);

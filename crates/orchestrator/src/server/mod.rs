@@ -163,7 +163,7 @@ impl<B: Backend> Server<B> {
                 self.scheduler.tick(now);
                 _ = asker.send(monitor::Snapshot { usage: self.scheduler.usage(), unmet: self.scheduler.unmet() });
             }
-            Input::Overview(asker) => _ = asker.send(self.overview()),
+            Input::Overview(asker) => _ = asker.send(self.overview(now)),
             Input::Parked(ParkedRuns { service, lines }, asker) => {
                 _ = asker.send(self.scheduler.call_parked(now, &service, lines));
             }
@@ -239,15 +239,18 @@ impl<B: Backend> Server<B> {
         }
     }
 
-    fn overview(&self) -> Overview {
-        self.scheduler.overview(match &self.machines {
-            Machines::Unknown => Vec::new(),
-            Machines::Own { capacity } => {
-                let state = HostState::of_this_machine(*capacity, self.scheduler.usage().used);
-                vec![(state, self.scheduler.machines().map(|(machine, _)| machine).collect())]
-            }
-            Machines::Hosts(hosts) => hosts.list(),
-        })
+    fn overview(&self, now: Duration) -> Overview {
+        self.scheduler.overview(
+            now,
+            match &self.machines {
+                Machines::Unknown => Vec::new(),
+                Machines::Own { capacity } => {
+                    let state = HostState::of_this_machine(*capacity, self.scheduler.usage().used);
+                    vec![(state, self.scheduler.machines().map(|(machine, _)| machine).collect())]
+                }
+                Machines::Hosts(hosts) => hosts.list(),
+            },
+        )
     }
 
     fn deliver(&mut self, now: Duration) {

@@ -190,6 +190,19 @@ fn a_call_for_one_that_has_not_come_back_after_a_restart_is_refused() {
 }
 
 #[test]
+fn the_engine_of_a_root_that_has_gone_may_be_at_work_until_it_reports() {
+    let mut rig = Rig::new();
+    rig.wait(Duration::from_secs(5));
+    assert_eq!(rig.scheduler.orphans_age(rig.now), None);
+    rig.scheduler.disconnect(rig.now, FIRST.session);
+    assert_eq!(rig.scheduler.orphans_age(rig.now), Some(Duration::from_secs(5)));
+    rig.fall_dormant();
+    assert_eq!(rig.scheduler.orphans_age(rig.now), None);
+    rig.find(Key { session: Session(9), engine: 1 });
+    assert_eq!(rig.scheduler.orphans_age(rig.now), Some(Duration::MAX));
+}
+
+#[test]
 fn one_that_nobody_wakes_is_ended() {
     let mut rig = Rig::new();
     rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: false });

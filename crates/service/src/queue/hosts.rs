@@ -75,7 +75,7 @@ impl Queue {
         let silent = |_| Err(Error::Unavailable("the orchestrator doesn't answer".into()));
         let overview = timeout(GLANCE_TIME_MAX, self.engines.overview()).await.unwrap_or_else(silent);
         let trouble = overview.as_ref().err().map(ToString::to_string);
-        let Overview { hosts, waits } = overview.unwrap_or_default();
+        let Overview { hosts, waits, .. } = overview.unwrap_or_default();
         let look = move |db: &dyn Db| {
             let only_team = only_team.as_deref();
             Ok((running(db, only_team)?, may_ask(db, only_team)?, placeless(db, only_team)?))

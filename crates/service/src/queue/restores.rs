@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const SETTING: &str = "restored";
+const ASK_PERIOD: Duration = Duration::from_millis(500);
 
 /// The last time that the queue was found to be a copy. Its original's commands may outlive that by their lease and grace.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,23 @@ struct Restore {
     at: f64,
     /// The longest of those among the open runs of groups.
     commands_last: Duration,
+    /// The orchestrator has said since that no engine works for a root from before.
+    #[serde(default)]
+    is_quiet: bool,
+}
+
+impl Restore {
+    fn last(db: &dyn Db) -> Result<Option<Self>> {
+        setting(db, SETTING)?.as_deref().map(from_json).transpose()
+    }
+
+    fn save(&self, db: &dyn Db) -> Result {
+        set(db, SETTING, &serde_json::json!(self).to_string())
+    }
+
+    fn age(&self, db: &dyn Db) -> Result<Duration> {
+        Ok(Duration::try_from_secs_f64(db.now()? - self.at).unwrap_or_default())
+    }
 }
 
 pub fn commands_outlive_root_by(policy: &Policy, submission: &Submission) -> Duration {
@@ -36,18 +54,15 @@ pub fn meet(db: &dyn Db, policy: &Policy, states: States, time: f64) -> Result {
         let submission = rows::submission(db, &row.run.id)?.unwrap_or_default();
         commands_last = commands_last.max(commands_outlive_root_by(policy, &submission));
     }
-    set(db, SETTING, &serde_json::json!(Restore { at: db.now()?, commands_last }).to_string())?;
+    Restore { at: db.now()?, commands_last, is_quiet: false }.save(db)?;
     super::rehoming::forget_telling(db).and_then(|()| super::pipelines::forget_heads(db))
 }
 
 /// For how long a group's turn may still be held by a run that a restore has forgotten. One that the queue lacks altogether
 /// is taken to be like the run that asks, whose commands last for `own`.
 pub fn turn_in_doubt_for(db: &dyn Db, own: Duration) -> Result<Duration> {
-    let Some(Restore { at, commands_last }) = setting(db, SETTING)?.as_deref().map(from_json).transpose()? else {
-        return Ok(Duration::ZERO);
-    };
-    let passed = Duration::try_from_secs_f64(db.now()? - at).unwrap_or_default();
-    Ok(commands_last.max(own).saturating_sub(passed))
+    let Some(restore) = Restore::last(db)? else { return Ok(Duration::ZERO) };
+    Ok(restore.commands_last.max(own).saturating_sub(restore.age(db)?))
 }
 
 pub fn seal_url(prefix: &str) -> String {
@@ -55,6 +70,27 @@ pub fn seal_url(prefix: &str) -> String {
 }
 
 impl Queue {
+    /// A forgotten run may have had any lease. But its orchestrator knows its engines, and ends them after `--reap-after`.
+    pub(super) async fn outwait_forgotten_engines(&self) {
+        while !persist(|| self.are_forgotten_engines_quiet()).await {
+            tokio::time::sleep(ASK_PERIOD).await;
+        }
+    }
+
+    async fn are_forgotten_engines_quiet(&self) -> Result<bool> {
+        let in_doubt =
+            |db: &dyn Db| Restore::last(db)?.filter(|it| !it.is_quiet).map(|it| Ok((it.at, it.age(db)?))).transpose();
+        let Some((at, age)) = self.database.read(in_doubt).await? else { return Ok(true) };
+        if self.engines.overview().await?.orphans_age.is_some_and(|orphans_age| orphans_age >= age) {
+            return Ok(false);
+        }
+        let note = move |db: &dyn Db| match Restore::last(db)?.filter(|it| it.at == at) {
+            Some(restore) => Restore { is_quiet: true, ..restore }.save(db).map(|()| true),
+            None => Ok(false),
+        };
+        self.database.write(note).await
+    }
+
     /// No root starts before this has been done. Without replicas, the service answers meanwhile.
     pub(super) async fn examine_bucket(self: Arc<Self>) {
         if let Some(prefix) = &self.options.state

@@ -61,6 +61,7 @@ impl Supervisor {
                 _ = with_note(&note, move |note| note.remove(&earlier)).await;
             }
             sleep(persist(|| queue.database.read(move |db| restores::turn_in_doubt_for(db, own))).await).await;
+            queue.outwait_forgotten_engines().await;
         };
         self.unless_cancelled(take).await;
     }
