@@ -1,11 +1,10 @@
 # forgotten-lease-outlasts-restore
 
-Status: open
+Status: fixed
 Class: A
 Group: 7
-Summary: After a restore of a service without a bucket, a group waits for the longest `--lease` that it knows of. A forgotten run with a longer one may still deploy after the next.
 
 - **Found by** a model.
 - **Cause.** The backup knows nothing of that run, and its root has gone.
-- **A fix to try.** Have the orchestrator confirm that the team's engines from before the restore are quiet.
-- **Test.** `checks/open-bugs/tests/forgotten-lease-outlasts-restore`, which is expected to fail.
+- **Fix.** After a restore, no run of a group starts until the orchestrator has once said that no engine may be at work for a root from before it that has gone. That takes at most `--reap-after`, and the orchestrator must answer. Left open: [cut-off-engine-outlasts-restore](cut-off-engine-outlasts-restore.md).
+- **Test.** `checks/cases/forgotten-lease-outlasts-restore`.
