@@ -106,8 +106,7 @@ What went wrong on the way:
 - A `repeatable` command has no stamp, so its followers thaw although it has run again. Recovery doesn't take those back either.
 - A reader that stayed alive is rolled back when its producer thaws, as for any new attempt.
 - An understudy that has an engine is promoted as before, so a job whose own machine is cut off is usually started again.
-- A pool whose items ask for different engines wakes no runner.
-- A fault between a spend and the journalling of the next token loses the attempt.
+- [Later](frozen-once.md): mixed pools wake their runners, an attempt keeps its token when it thaws, and a `once` command's failure is kept.
 - A piece of log that the root had saved, but not confirmed, is logged again. Events show a thaw as a new attempt.
 - Only the end of a log is kept [for a root that lacks it](bugs/thawed-log-has-gap.md). A larger gap is marked.
 - A fresh start doesn't wait until the frozen attempt that it replaces is gone, so it may find a port taken.

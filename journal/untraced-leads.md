@@ -6,7 +6,7 @@
 - 0.3.0's cancels and uploads get no notes in the bucket, and the last replica to be upgraded decides the default token.
 - `read_git(".")` can't find a submodule at `../`. Served and local `logs` differed for binary output.
 - A patch's stamp in `dependency_folders` skips the patch, with exit 0.
-- A reader of both repeatable and other input may still thaw, and a replacement on another engine may meet a frozen attempt's lock.
+- A replacement on another engine may meet a frozen attempt's lock.
 - After a removal in doubt, a resumed root refuses that name for up to 30 minutes, even where `If-Match` works.
 - A briefing's secrets are hidden with a BLAKE3 key stream, where the service's own cipher would do.
 - At loads over 150, each once: `standby-reruns-ended-run` showed, and seed 6 of `checks/history` broke `last_lines_are_logged`. That

@@ -1,15 +1,13 @@
 # frozen-once-still-lost
 
-Status: open
+Status: fixed
 Class: B
 Group: 11
-Summary: A root is killed while a `once` command runs on a full cluster. Another run is waiting for an engine, so the frozen command is killed for it at once, and the prompt `resume` fails.
 
 - **Found by** a model.
 - **How it showed.** A root is killed while a `once` command runs on a full cluster. Another run is waiting for an engine, so
   the frozen command is killed for it at once, and the prompt `resume` fails.
 - **Likely cause.** crates/orchestrator/src/scheduler/dormancy.rs:211 evicts any dormant engine.
 - **Elsewhere.** `live` commands (read).
-- **Tried.** Nothing yet.
-- **A fix to try.** spare a dormant engine with a `once` or `live` command for its two minutes, as a running one is spared.
-- **Test.** `checks/open-bugs/tests/frozen-once-still-lost`, which is expected to fail.
+- **Fix.** A dormant engine, and its root when it spares one, say whether it has a command that may not start again. The orchestrator takes no such engine's place. The cost: another run may wait up to two minutes longer for it. See [frozen-once](../frozen-once.md).
+- **Test.** `checks/cases/frozen-once-still-lost`.

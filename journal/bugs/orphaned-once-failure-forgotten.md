@@ -1,9 +1,8 @@
 # orphaned-once-failure-forgotten
 
-Status: open
+Status: fixed
 Class: A
 Group: 11
-Summary: A protected `once` command fails just after its root's death. Its status and its last words are dropped, so its `try` never catches it, and the only way on is to run it again.
 
 - **Found by** a model.
 - **How it showed.** A protected `once` command fails just after its root's death. Its status and its last words are dropped,
@@ -12,6 +11,5 @@ Summary: A protected `once` command fails just after its root's death. Its statu
   anyway". That isn't so of `once` and `live`.
 - **Elsewhere.** a `live` command that fails then loses its last output. With `restart` it starts again, though "its own
   failure still ends the run".
-- **Tried.** Nothing yet.
-- **A fix to try.** keep a `once` or `live` command's own failure, with its output and log.
-- **Test.** `checks/open-bugs/tests/orphaned-once-failure-forgotten`, which is expected to fail.
+- **Fix.** The tape of a `once` or `live` command keeps its failure, with its output and log, as it does a success. See [frozen-once](../frozen-once.md).
+- **Test.** `checks/cases/orphaned-once-failure-forgotten`.

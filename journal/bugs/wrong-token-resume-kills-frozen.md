@@ -1,9 +1,8 @@
 # wrong-token-resume-kills-frozen
 
-Status: open
+Status: fixed
 Class: B
 Group: 11
-Summary: A `resume` that the orchestrator refuses for its token gives up every frozen command. The next one, with the right token, can't thaw a healthy `once` command, and fails.
 
 - **Found by** a model.
 - **How it showed.** A `resume` that the orchestrator refuses for its token gives up every frozen command. The next one, with
@@ -13,7 +12,5 @@ Summary: A `resume` that the orchestrator refuses for its token gives up every f
   frozen process.
 - **Elsewhere.** any other slip that ends a `resume` before it has started anything, such as a wrong `--orchestrator` key or
   `--listen`.
-- **Tried.** Nothing yet.
-- **A fix to try.** try the orchestrator before the run is taken up. Or keep the tokens when a root ends, without a cancel or
-  `finally`, before it has had an engine.
-- **Test.** `checks/open-bugs/tests/wrong-token-resume-kills-frozen`, which is expected to fail.
+- **Fix.** A root that ends as `no_engine` doesn't spend the tokens of the runners that it has never woken. See [frozen-once](../frozen-once.md).
+- **Test.** `checks/cases/wrong-token-resume-kills-frozen`.

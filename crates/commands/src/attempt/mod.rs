@@ -469,6 +469,8 @@ impl Attempt {
             tokio::select! {
                 _ = self.allowed.wait() => {}
                 _ = self.abandoned.wait() => return Err(KILLED),
+                // Otherwise a `once` command would be claimed for a launch that can't happen.
+                outcome = self.guard.ended() => return Err(outcome),
             }
         }
         Ok(())
