@@ -46,6 +46,11 @@ impl Claims {
         self.0.get_mut().change(path, |claim| claim.0 = true);
     }
 
+    pub fn remove_one(&mut self, path: Path) {
+        let next = [&path[..], &[0]].concat();
+        self.remove(path..next);
+    }
+
     pub fn remove(&mut self, range: Range<Path>) {
         self.0.get_mut().prune(range, |_, claim| claim.0 = false);
     }

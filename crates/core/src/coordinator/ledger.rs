@@ -94,6 +94,7 @@ impl Coordinator {
                         self.forget_failures(&mut checkpoints);
                     }
                     Entry::Claim(path) => self.once.started_before.insert(path),
+                    Entry::Unclaim(path) => self.once.started_before.remove_one(path),
                     Entry::Unfinished(path, Some(name)) => _ = self.once.unfinished.insert(path, name),
                     Entry::Unfinished(path, None) => _ = self.once.unfinished.remove(&path),
                 }

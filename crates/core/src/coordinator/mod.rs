@@ -366,6 +366,7 @@ impl Coordinator {
                 self.tell(from, FromRoot::ClaimLater { id });
             }
             ToRoot::Claim { id, path, name, thaws, .. } => self.on_claim(from, id, path, &name, thaws),
+            ToRoot::Unclaim { id } => self.on_unclaim(from.id, id),
             ToRoot::Spend { id, token } => _ = self.on_spend(from, id, token),
             ToRoot::Withdraw(token) => _ = self.retire_token(token),
             ToRoot::Freeze { id, path } => self.on_freeze(from, id, path),

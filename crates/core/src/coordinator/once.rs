@@ -1,5 +1,7 @@
 //! Lets each `once` command start at most once, and keeps moves from cutting one short.
 
+mod refunds;
+
 use super::Coordinator;
 use crate::checkpoints::{CheckpointStore, Claims, Path, Update};
 use crate::plan::{Contents, PlanId, bodies};
@@ -38,6 +40,8 @@ pub(super) struct OnceCommands {
     started_here: Claims,
     /// Those of this incarnation whose outputs aren't stored yet, with their engines.
     running: BTreeMap<Path, EngineId>,
+    /// The claims that let those of them start which have no `restart`, and didn't thaw.
+    grants: BTreeMap<Path, refunds::Grant>,
     /// Those among them that have `restart`, and whose process is lost or being stopped.
     stopping: BTreeSet<Path>,
     /// The latest commit of any one's output, until the journal has answered.
@@ -63,6 +67,7 @@ impl OnceCommands {
             numbered,
             started_here,
             running,
+            grants: BTreeMap::new(),
             stopping,
             last_commit,
             freezes,
@@ -177,12 +182,10 @@ impl Coordinator {
         self.once.spent_again.extend(spent);
         self.note_running(path.clone(), from.id);
         self.once.unfinished.insert(path.clone(), own_name.into());
-        self.journal_durably(
-            vec![Entry::Claim(path.clone()), Entry::Unfinished(path, Some(own_name.into()))],
-            Vec::new(),
-            from,
-            FromRoot::Claimed { id },
-        );
+        let record = encode([Entry::Claim(path.clone()), Entry::Unfinished(path.clone(), Some(own_name.into()))]);
+        let receipt = self.on_receipt(from, FromRoot::Claimed { id });
+        self.journal(JournalOrder::Commit { id: receipt, record, acks: Vec::new() });
+        self.once.grants.insert(path, refunds::Grant { engine: from.id, id, receipt });
     }
 
     pub(super) fn is_allowed_again(&self, name: &str) -> bool {
@@ -251,6 +254,7 @@ impl Coordinator {
         if let Some(engine) = self.once.running.remove(path) {
             self.broker.unpin(engine);
             self.once.unfinished.remove(path);
+            self.once.grants.remove(path);
             self.journal(JournalOrder::Append { record: encode([Entry::Unfinished(path.clone(), None)]) });
             self.end_stopping(path);
         }

@@ -1,5 +1,5 @@
-//! A `live` command keeps its engine for good. If an unfinished hand-off makes its input, it starts only once the run has
-//! been seen to have another place. It can't just wait for that input, which may come from its own clients.
+//! A `once` or `live` command keeps its engine until it ends. If an unfinished hand-off makes its input, it starts only once the
+//! run has been seen to have another place. It can't just wait for that input, which may come from its own clients.
 
 use super::Coordinator;
 use crate::EngineId;
@@ -33,8 +33,9 @@ impl Coordinator {
         name: &str,
         store: &CheckpointStore,
     ) -> bool {
-        if !self.territory_of(path).step(path).is_ok_and(|(_, step)| step.contents.has(Contents::LIVE)) {
-            return !self.broker.can_spare(engine);
+        let is_live = self.territory_of(path).step(path).is_ok_and(|(_, step)| step.contents.has(Contents::LIVE));
+        if !is_live && !self.broker.can_spare(engine) {
+            return true;
         }
         if engine == self.outbox.me.id || self.has_room_beside(engine) || !self.follows_unfinished_hand_off(path, store)
         {

@@ -480,6 +480,7 @@ impl Coordinator {
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
         self.forget_live_commands_on(engine);
+        self.refund_unanswered_claims(engine);
         let rests = self.dormancy.is_resting(engine);
         if lost.is_none() && !rests {
             self.dormancy.retire_engine(engine);

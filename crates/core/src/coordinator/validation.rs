@@ -48,6 +48,7 @@ impl Coordinator {
             | ToRoot::Reached { .. }
             | ToRoot::Unfreeze { .. }
             | ToRoot::Spend { .. }
+            | ToRoot::Unclaim { .. }
             | ToRoot::Withdraw(_)
             | ToRoot::SinksAbandoned { .. }
             | ToRoot::Secrets { .. }

@@ -35,7 +35,7 @@ const TIMED_OUT: &str = "the command reached its timeout";
 /// The pause before the first retry. Each later one is twice as long, up to the most.
 const RETRY_PAUSE_MIN: Time = Time::from_millis(500);
 const RETRY_PAUSE_MAX: Time = Time::from_secs(60);
-/// How often a `once` command that waits for all of its input looks whether that has come.
+/// How often a `once` command that waits for all of its input looks whether that has come, or asks again.
 const WHOLE_INPUT_INTERVAL: Time = Time::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +81,7 @@ pub(crate) struct CommandRun {
     hunger: delays::Hunger,
     /// The inputs of which one must have begun before it is claimed, unless it is `live`.
     piped: Vec<usize>,
+    was_let_start: bool,
     /// If the root has put its claim off until those have ended: when it looks next.
     put_off_until: Option<Time>,
     /// Whether a request for each output is outstanding.
@@ -228,6 +229,7 @@ impl Execution {
         let run = CommandRun {
             path,
             piped,
+            was_let_start: false,
             put_off_until: None,
             cache_task: spec.cache_request.as_ref().map(|request| request.task),
             request: self.charge_request(id),
@@ -355,13 +357,8 @@ impl Execution {
         let thaws = self.command(id).thawing.matched();
         // One that was lost claims only to be refused.
         let may_wait = may_wait && thaws.is_none() && matches!(self.command(id).stage, Stage::AwaitingInput);
-        // The root lets a `live` one start as soon as it finds room for what that waits for.
-        let asks_again = is_due && self.is_live(id);
-        if let Some(due) = self.command(id).put_off_until.as_mut().filter(|_| may_wait && !asks_again) {
-            if is_due {
-                *due = now + WHOLE_INPUT_INTERVAL;
-                self.set_alarm(now + WHOLE_INPUT_INTERVAL, id);
-            }
+        // The root lets it start as soon as it finds room for what it waits for.
+        if may_wait && !is_due && self.command(id).put_off_until.is_some() {
             return;
         }
         self.command(id).stage = Stage::Claiming;
@@ -383,11 +380,9 @@ impl Execution {
     pub(super) fn on_claim_later(&mut self, command: u64) {
         let Some(id) = self.claiming(command) else { return };
         self.inputs_to_come(id).into_iter().for_each(|input| self.streams.await_whole(input));
-        let due = self.now + if self.is_live(id) { WHOLE_INPUT_INTERVAL } else { Time::ZERO };
+        let due = self.now + WHOLE_INPUT_INTERVAL;
         (self.command(id).stage, self.command(id).put_off_until) = (Stage::AwaitingInput, Some(due));
-        if due > self.now {
-            self.set_alarm(due, id);
-        }
+        self.set_alarm(due, id);
         self.wake(id);
     }
 
@@ -525,6 +520,7 @@ impl Execution {
     }
 
     fn let_start(&mut self, id: NodeId) {
+        self.command(id).was_let_start = true;
         self.note_start(id);
         self.order(id, CommandOrder::Go);
         self.wake_followers(id);
@@ -548,6 +544,9 @@ impl Execution {
     }
 
     pub(super) fn halt_command(&mut self, run: &CommandRun) {
+        if matches!(run.stage, Stage::Claiming) && !run.was_let_start {
+            self.outbox.tell_root(ToRoot::Unclaim { id: run.id });
+        }
         if self.commands.remove(run.id) && run.is_spawned() {
             self.stop_command(run.id, None);
             if run.has_started() && run.cache_task.is_none() {

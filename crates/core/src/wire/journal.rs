@@ -41,6 +41,8 @@ pub(crate) enum Entry {
         root: crate::EngineId,
         lease: crate::Time,
     },
+    /// The command of that claim never started.
+    Unclaim(Path),
 }
 
 /// Whether the record of a commit lets a `once` or `live` command start.
@@ -69,7 +71,7 @@ pub fn without_progress(record: &[u8]) -> Option<Vec<u8>> {
     let mut kept = Vec::new();
     for entry in decode(record) {
         match entry.ok()? {
-            Entry::Claim(_) | Entry::Unfinished(..) => return None,
+            Entry::Claim(_) | Entry::Unclaim(_) | Entry::Unfinished(..) => return None,
             Entry::Layout(_)
             | Entry::Update(_)
             | Entry::Token(_)

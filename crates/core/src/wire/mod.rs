@@ -599,6 +599,10 @@ pub(crate) enum ToRoot {
         /// With this it is to carry on a dormant attempt, and the answer is that to [`Self::Spend`].
         thaws: Option<TokenId>,
     },
+    /// The attempt that made this claim is over, and was never let start.
+    Unclaim {
+        id: u64,
+    },
     /// Asks to hear when no `once` command under this path is running, and to let none start until `Unfreeze`.
     Freeze {
         id: u64,
@@ -686,7 +690,7 @@ pub(crate) enum ToRoot {
         path: Path,
         is_saved: bool,
     },
-    /// Asks leave to thaw the token's attempt, or to start another in its place.
+    /// Asks leave to thaw the token's attempt, which keeps that. After [`Self::Withdraw`], it asks to start another in its place.
     Spend {
         id: u64,
         token: TokenId,

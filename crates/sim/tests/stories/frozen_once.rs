@@ -185,6 +185,42 @@ fn a_root_that_gets_no_engine_leaves_it_to_the_next() {
 }
 
 #[test]
+fn a_claim_whose_answer_was_never_sent_is_given_back() {
+    story(&format!("{} on engine() | write(\"out\")", deploy("0", ""))).with(|it| it.timing.disk *= 500).tell(|run| {
+        run.until(|run| run.is_saving_claim());
+        run.kill(run.place_of("deploy0").unwrap());
+        run.finish();
+        assert_no_root_failed(run, "");
+    });
+}
+
+#[test]
+fn a_claim_that_its_engine_has_not_used_is_given_back() {
+    story(&format!("{} on engine() | write(\"out\")", deploy("0", ""))).with(|it| it.timing.disk *= 500).tell(|run| {
+        run.until(|run| run.is_saving_claim());
+        run.lose("deploy0");
+        run.finish();
+        assert_no_root_failed(run, "");
+    });
+}
+
+#[test]
+fn one_leaves_the_only_place_to_the_rest_of_its_input() {
+    story(&format!(
+        r#"
+        let rows = if exec(["gate", "works_ms=2000"]).status == 0 {{ exec(["rows", "prelude=9"]).stdout on engine() }} else {{ bytes("") }}
+        concat(bytes("heading"), rows) | {} on engine() | write("out")
+        "#,
+        deploy("0", ", beside: [rows]")
+    ))
+    .with(|it| (it.weather.capacity, it.weather.deadline) = (Some(1), Some(std::time::Duration::from_secs(20))))
+    .tell(|run| {
+        run.finish();
+        assert_no_root_failed(run, "");
+    });
+}
+
+#[test]
 fn a_reader_of_both_kinds_of_input_thaws_only_if_the_repeatable_command_does() {
     for (place, starts) in [("", 2), ("on engine()", 1)] {
         story(&format!(
