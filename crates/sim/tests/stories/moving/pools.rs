@@ -29,7 +29,7 @@ const TWO_ITEMS: &str = r#"
     let workers = pool(size: 1, slots: 2)
     exec(["stay", "once=1"], once: true) on workers
     {
-        let built = exec(["build", "prelude=10", "differs_from=0"])
+        let built = exec(["build"], repeatable: true)
         exec(["deploy", "once=1"], once: true, after: [built])
     } on workers | write("data")
 "#;
@@ -54,14 +54,36 @@ fn an_engine_that_has_not_heard_of_the_move_cannot_claim_the_once_command() {
         ["stay", "build"].into_iter().for_each(|command| run.keep_running(command));
         run.until(|run| run.processes().len() == 2);
         let (owner, drained) = (run.host("owner"), run.place_of("stay").unwrap());
+        let root = run.root();
+        run.hold_messages(drained, root);
+        run.let_exit("build");
+        run.wait_ms(100);
         run.hold_messages(owner, drained);
         run.strike(Hazard::Drain, drained);
         run.wait_ms(500);
-        run.let_exit("build");
+        run.release_messages(drained, root);
         run.wait_ms(500);
         assert_eq!((moves(run).len(), run.starts("deploy")), (1, 0));
 
         run.finish();
         assert_eq!((run.outcomes().len(), run.starts("deploy")), (1, 1));
     });
+}
+
+#[test]
+fn no_once_command_is_cut_short_or_repeated_by_a_drain_or_a_notice_at_any_moment() {
+    let program = r#"range(3) | each(n => {
+        let built = exec(["build{n}", "prelude=10", "works_ms=5"], repeatable: true)
+        let feed = exec(["feed{n}", "prelude=40", "works_ms=20"], live: true, restart: true)
+        concat(exec(["deploy{n}", "once=1", "works_ms=5"], once: true, after: [built]), feed)
+    } on pool(size: 1, slots: 2), width: 3) | write("data")"#;
+    for has_notice in [false, true] {
+        story(program).at_every_step(|run| {
+            for engine in run.engines() {
+                if has_notice { run.give_notice_ms(engine, 2) } else { run.strike(Hazard::Drain, engine) }
+            }
+            run.finish();
+            assert_eq!((run.outcomes().len(), run.engines_lost()), (1, 0));
+        });
+    }
 }
