@@ -48,6 +48,8 @@ type Key = Box<[u8]>;
 /// It is asked about a folder's path, and its place on the disk.
 pub type WasEmpty = Arc<dyn Fn(&[u8], &Path) -> bool + Send + Sync>;
 
+type OnLink = Box<dyn Fn(PathBuf) + Send + Sync>;
+
 /// Is asked before a walk follows a link, by its place in a canonical folder. False means that the link leads to nothing of
 /// that kind, and an error ends the walk.
 pub trait LinkGuard: Send + Sync {
@@ -66,6 +68,7 @@ pub struct Walk {
     open: Vec<Folder>,
     was_empty: Option<WasEmpty>,
     guard: Option<Arc<dyn LinkGuard>>,
+    on_link: Option<OnLink>,
 }
 
 struct Folder {
@@ -121,7 +124,17 @@ impl Walk {
     pub(crate) fn new(glob: Glob, root: PathBuf, after: Vec<u8>) -> Self {
         let open = vec![Folder::new(Vec::new(), root.clone(), glob.start(), true)];
         let share = glob.confined.then(Share::default);
-        Self { glob, root, after, key_bytes_max: KEY_BYTES_MAX, share, open, was_empty: None, guard: None }
+        Self {
+            glob,
+            root,
+            after,
+            key_bytes_max: KEY_BYTES_MAX,
+            share,
+            open,
+            was_empty: None,
+            guard: None,
+            on_link: None,
+        }
     }
 
     /// Holds fewer names than usual. Large folders are then listed more often.
@@ -136,6 +149,11 @@ impl Walk {
 
     pub fn guarded_by(self, guard: Arc<dyn LinkGuard>) -> Self {
         Self { guard: Some(guard), ..self }
+    }
+
+    /// Tells of each link that it would enter if that led to a folder, by the path on which it has come there.
+    pub fn telling_of_links(self, on_link: impl Fn(PathBuf) + Send + Sync + 'static) -> Self {
+        Self { on_link: Some(Box::new(on_link)), ..self }
     }
 
     /// Of the names that it holds, and could list again.
@@ -335,11 +353,11 @@ impl Walk {
             || self.glob.advance_as(position, name, is_linked_folder).is_some_and(|it| self.glob.takes_file(&it));
         // A link and a path under it can't both be given, so it is a match itself only if it has none.
         let is_given_itself = || is_match() && !self.has_match_in(folder, name);
-        if kind.is_symlink()
-            && self.glob.advance_through_link(position, name).is_some()
-            && may_be_entered()
-            && !is_given_itself()
-        {
+        let leads_on = kind.is_symlink() && self.glob.advance_through_link(position, name).is_some();
+        if let Some(tell) = self.on_link.as_ref().filter(|_| leads_on && self.may_enter(&on_disk()).unwrap_or(false)) {
+            tell(self.root.join(path_from_bytes(&[&folder.prefix, name].concat())));
+        }
+        if leads_on && may_be_entered() && !is_given_itself() {
             let entered = [name, b"/"].concat();
             return in_range(&entered).then(|| entered.into());
         }

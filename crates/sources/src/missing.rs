@@ -3,18 +3,21 @@
 use crate::SourceAccess;
 use crate::remote::web;
 use crate::tree::{LocalGlob, matches_of};
+use offshoot_filetree::Walk;
 use offshoot_graph::{Failure, Location};
 use offshoot_state::encoding::key_of;
 use offshoot_state::error::Result;
 use offshoot_state::misses::{Miss, Sought};
 use offshoot_state::own_folder::moved;
 use offshoot_state::paths::{Finding, canonical_so_far, finding};
+use offshoot_state::reads::aliases::Aliases;
 use offshoot_state::reads::identities::{Identities, Look, came_or_went};
 use offshoot_state::reads::pattern::{is_optional, no_match};
 use offshoot_state::reads::unmatched::source_of;
 use offshoot_state::reads::ways::unfollowed;
 use offshoot_state::root::{Root, end_of_links};
 use offshoot_treatment::{Fault, Input, Output, Start, Treatment, Want};
+use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -55,17 +58,38 @@ pub fn check_still_missing(root: &Root, sought: &Sought) -> Result<()> {
             if is_readable(&path) && is_foreign(&path)? { came_or_went(path.display(), true) } else { Ok(()) }
         }
         Sought::Glob(glob) => {
-            let mut first = None;
-            for found in glob.walk(root)? {
+            let (mut first, links) = (None, Links::default());
+            let note = || links.note(root, glob.key());
+            for found in glob.walk(root)?.into_iter().flat_map(|walk| links.of(walk)) {
                 match found {
-                    Ok(found) if found.metadata.is_file() && !is_readable(&found.on_disk) => return Ok(()),
+                    Ok(found) if found.metadata.is_file() && !is_readable(&found.on_disk) => return note(),
                     Ok(found) if first.is_none() && is_foreign(&found.on_disk)? => first = Some(found.on_disk),
                     Ok(_) => {}
-                    Err(_) => return Ok(()),
+                    Err(_) => return note(),
                 }
             }
-            first.map_or(Ok(()), |path| came_or_went(path.display(), true))
+            first.map_or_else(note, |path| came_or_went(path.display(), true))
         }
+    }
+}
+
+/// Those that a walk has come to.
+#[derive(Default)]
+struct Links(Arc<Mutex<Vec<PathBuf>>>);
+
+impl Links {
+    fn of(&self, walk: Walk) -> Walk {
+        let links = self.0.clone();
+        walk.telling_of_links(move |link| links.lock().push(link))
+    }
+
+    fn forget(&self) {
+        self.0.lock().clear();
+    }
+
+    /// For a glob that has matched nothing.
+    fn note(&self, root: &Root, glob: u64) -> Result<()> {
+        Aliases::note(root, glob, std::mem::take(&mut *self.0.lock()))
     }
 }
 
@@ -75,15 +99,20 @@ pub fn files(store: &Arc<dyn SourceAccess>, start: Start) -> Result<Box<dyn Trea
     look(store, start, true, [no_match(&name), unreadable], |root| {
         let source = LocalGlob::new(root, start.args)?;
         let mut so_far = if is_optional(start.args) { Finding::Readable } else { Finding::Missing };
-        for found in (!source.is_absent()).then(|| source.walk(None)).into_iter().flatten() {
+        let links = Links::default();
+        for found in (!source.is_absent()).then(|| links.of(source.walk(None))).into_iter().flatten() {
             so_far = match found {
                 Ok(found) if root.misses.is_hidden(&found.on_disk, start.path)? => continue,
                 Ok(found) if found.metadata.is_file() => finding(offshoot_os::open_plain(&found.on_disk).map(drop)),
                 found => finding(found.map(drop)),
             };
+            links.forget();
             if so_far != Finding::Readable {
                 break;
             }
+        }
+        if so_far == Finding::Missing {
+            links.note(root, source.noted().key())?;
         }
         Ok(so_far)
     })

@@ -8,6 +8,7 @@ use crate::claims::Globs;
 use crate::encoding::key_of;
 use crate::error::{Result, fail};
 use crate::journal::Entry;
+use crate::reads::aliases::Aliases;
 use crate::reads::globs::{NotedGlob, note_folder};
 use crate::reads::unmatched::source_of;
 use crate::root::Root;
@@ -54,6 +55,7 @@ pub struct Misses {
     pub committing: Mutex<()>,
     /// The globs that this root has yet to compare with the run's earlier reads, by [`source_of`].
     pub uncompared: Mutex<HashMap<u64, NotedGlob>>,
+    pub aliases: Mutex<Aliases>,
 }
 
 struct State {
@@ -93,6 +95,7 @@ impl Misses {
             dependence: OnceLock::new(),
             committing: Mutex::default(),
             uncompared: Mutex::default(),
+            aliases: Mutex::default(),
         }
     }
 

@@ -34,7 +34,7 @@ pub struct Args {
 // What only the user can tell. A doc comment would replace the command's own in its help.
 #[derive(clap::Args, Default)]
 pub struct Answers {
-    /// Let this `once` or `live` command run another time, although it has started before. It may be repeated
+    /// Let this `once` or `live` command run another time, or this object be written again. It may be repeated
     #[arg(long, value_name = "NAME")]
     again: Vec<String>,
     /// How many bytes of `stdout` a pipe's reader has got. `resume` asks for it if the run can't know

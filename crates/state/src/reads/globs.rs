@@ -32,12 +32,12 @@ impl NotedGlob {
         self.key
     }
 
-    /// Nothing, if it is of objects.
-    pub fn walk(&self, root: &Root) -> Result<impl Iterator<Item = <Walk as Iterator>::Item> + use<>> {
+    /// `None` if it is of objects.
+    pub fn walk(&self, root: &Root) -> Result<Option<Walk>> {
         let (base, glob) = (crate::own_folder::moved(&self.base), self.pattern.to_glob()?);
         let guard = Arc::new(Guard(Enclosure::of(root)?.cloned()));
         let walk = || glob.walk(&base, None).guarded_by(guard);
-        Ok(base.is_absolute().then(walk).into_iter().flatten())
+        Ok(base.is_absolute().then(walk))
     }
 
     /// Gives its key there.

@@ -5,7 +5,7 @@
 
 use super::identities::came_or_went;
 use super::starts::for_each_read;
-use super::ways::{unfollowed, ways_to};
+use super::ways::{Way, unfollowed, ways_to};
 use crate::claims::Globs;
 use crate::encoding::key_of;
 use crate::error::Result;
@@ -28,7 +28,9 @@ fn is_unmatched(root: &Root, path: &Path, links: &[usize]) -> Result<bool> {
 
 /// Call it before reading a canonical path or an object.
 pub fn check_read(root: &Root, path: &Path) -> Result<()> {
-    check_through(root, path, &[])
+    check_through(root, path, &[])?;
+    let aliases = root.misses.aliases.lock().of(path);
+    aliases.iter().try_for_each(|way| check_through(root, &way.path, &way.links))
 }
 
 fn check_through(root: &Root, path: &Path, links: &[usize]) -> Result<()> {
@@ -59,14 +61,18 @@ pub fn check_finding(root: &Root, source: u64) -> Result<()> {
     noted.add_to(&mut alone)?;
     let start = [path_bytes(&base.join("")), noted.pattern.to_glob()?.fixed_start()].concat();
     let may_match = root.identities.lock().starts.lock().has(&start)?;
-    if may_match != Some(false) {
+    let has_aliases = root.misses.aliases.lock().has_any_for(noted.key());
+    let is_match = |path: &Path, links: &[usize]| {
+        path_bytes(path).starts_with(&start) && alone.matching_through(path, links).next().is_some()
+    };
+    let has_match = |path: &Path| root.misses.aliases.lock().of(path).iter().any(|way| is_match(&way.path, &way.links));
+    if may_match != Some(false) || has_aliases {
         visit(root, |entry| {
             if may_match.is_none() {
                 root.identities.lock().starts.lock().add(entry)?;
             }
             for_each_read(entry, |path, links| {
-                let is_match =
-                    path_bytes(path).starts_with(&start) && alone.matching_through(path, links).next().is_some();
+                let is_match = is_match(path, links) || has_aliases && has_match(path);
                 if is_match { check_earlier_read(root, path, links) } else { Ok(()) }
             })
         })?;
@@ -87,6 +93,8 @@ pub fn check_earlier_reads(root: &Root) -> Result<()> {
 fn check_earlier_read(root: &Root, path: &Path, links: &[usize]) -> Result<()> {
     // A file is also listed as it was spelt, perhaps through `..` or a link that the glob doesn't follow.
     let is_spelling = || links.is_empty() && path.is_absolute() && unfollowed(path).as_deref() != Some(path);
-    let has_gone = is_unmatched(root, path, links)? && !is_spelling();
+    let aliases = if links.is_empty() { root.misses.aliases.lock().of(path) } else { Vec::new() };
+    let add = |any, way: &Way| Result::<_>::Ok(any || is_unmatched(root, &way.path, &way.links)?);
+    let has_gone = aliases.iter().try_fold(is_unmatched(root, path, links)?, add)? && !is_spelling();
     if has_gone { came_or_went(path.display(), false) } else { Ok(()) }
 }

@@ -146,6 +146,23 @@ fn a_missed_glob_binds_reads_behind_the_links_that_it_enters() {
 }
 
 #[test]
+fn a_missed_glob_binds_the_real_names_of_what_is_behind_its_links() {
+    for (glob, real) in [("in/*/a", "real/a"), ("in/*/*/b/a", "far/b/a")] {
+        assert_missed_glob_binds(
+            &format!(r#"read_files("{glob}")"#),
+            &format!(r#"read("{real}")"#),
+            |folder, is_there| {
+                ["in", "real"].into_iter().for_each(|name| std::fs::create_dir_all(folder.path(name)).unwrap());
+                _ = std::os::unix::fs::symlink("../real", folder.path("in/link"));
+                _ = std::os::unix::fs::symlink("../far", folder.path("real/on"));
+                _ = std::fs::remove_dir_all(folder.path("far"));
+                if is_there { folder.write(real, "a") } else { _ = std::fs::remove_file(folder.path(real)) }
+            },
+        );
+    }
+}
+
+#[test]
 fn a_missed_glob_allows_reads_behind_the_links_that_it_passes_over() {
     let (missing, there) = (tried(r#"read_files("in/**/a")"#), r#"read("in/link/a") | count()"#);
     for body in [two_looks(&missing, there), two_looks(there, &missing)] {
