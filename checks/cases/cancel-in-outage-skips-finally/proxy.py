@@ -1,0 +1,1 @@
+../../helpers/holding_proxy.py
