@@ -57,11 +57,13 @@ def faults_fail_only_a_once_command(job: Job) -> Iterator[str]:
 
 def a_cancel_stands(job: Job) -> Iterator[str]:
     if job.cancelled and job.views and not job.met_restore:
-        if job.cancelled["status"] not in ("running", job.views[-1].ending.status):
+        # One that was waiting is queued for its `finally`.
+        is_owed = job.cancelled["status"] == "queued" and job.cancelled["cancelling"]
+        if not is_owed and job.cancelled["status"] not in ("running", job.views[-1].ending.status):
             yield f"it was {job.cancelled['status']}, and then {job.views[-1].ending.status}"
         if job.cancelled["status"] == "running" and not job.cancelled["cancelling"]:
             yield "it was not noted"
-        if job.cancelled["started_at"] is None and (job.effects or job.printed):
+        if job.cancelled["started_at"] is None and not is_owed and (job.effects or job.printed):
             yield "it ran, though it was cancelled in the queue"
 
 

@@ -24,7 +24,10 @@ Figures = dict[str, object]
 _DISTANT_PORT = 8300
 _DISTANT_DATABASE_PORT = 8301
 _QUICK = 'treatment main(n: Int) { exec(["date", "+{n} %s.%N"]) on engine() | stdout() }'
-_WAITING = _QUICK.replace("engine()", 'engine(tags: ["scarce"])')
+# A run that lacks two kinds of engine keeps its root.
+_WAITING = """treatment main(n: Int) {
+    let other = exec(["true"]) on engine(tags: ["scarce"], os: "linux")
+    exec(["date", "+{n} %s.%N"]) on engine(tags: ["scarce"]) | stdout() }"""
 _WORKING = """treatment main(n: Int, gate: String) {
     exec(["flock", "-s", gate, "date", "+{n} %s.%N"]) on engine() | stdout() }"""
 _WRITING = """treatment main(n: Int, objects: Int) {

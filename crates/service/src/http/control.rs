@@ -124,7 +124,7 @@ async fn accept(app: &App, Holder { name, team, hash, .. }: Holder, headers: &He
 
 /// Cancel a run
 ///
-/// A running one is `cancelling` until its commands have stopped. One that has ended is left as it is.
+/// A running one is `cancelling` until its commands have stopped, and a waiting one until its `finally` has had a place. One that has ended is left as it is.
 #[utoipa::path(post, path = "/v1/runs/{id}/cancel", params(("id" = String, Path)),
     responses((status = 200, description = "The run", body = Run)))]
 pub async fn cancel(

@@ -21,7 +21,7 @@ pub async fn show(client: Client, id: &str, as_json: bool) -> Result {
         return crate::print(format!("{whole}\n"));
     }
     let mut lines = vec![match (waits_for, message.as_ref().filter(|message| !message.is_empty())) {
-        _ if *cancelling => "running, but it is being cancelled".into(),
+        _ if *cancelling => format!("{}, but it is being cancelled", status.name()),
         (Some(what), _) => format!("{}: it waits for {what}", status.name()),
         (_, Some(message)) if *status != RunStatus::Ended(offshoot_core::Status::Succeeded) => {
             format!("{}: {message}", status.name())
