@@ -15,8 +15,8 @@ It costs a thread in an agent, an orchestrator, a service, a served root and any
 
 ## What a host reserves
 
-A file system of an engine's own takes 9/8 of `disk` + 1 GiB, and the host now reserves that. If that is more than the host
-offers at all, the engine gets none, so whatever fitted alone still does.
+A file system of an engine's own takes 9/8 of `disk` + 1 GiB, and the host now reserves that. Doing so for every engine
+hung pipelines of small ones, so an engine that wouldn't leave 4 GiB gets none, and reserves only its `disk`.
 
 Room for a pool's waiting item was to be added, but a lane queues up to 16, and finished items wait too. No size covers them,
 and twice the `disk` would halve every host. So a command with a `disk` has files there only during its turn.

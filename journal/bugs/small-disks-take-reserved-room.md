@@ -10,5 +10,5 @@ Group: 20
 - **Likely cause.** crates/commands/src/attempt/disk.rs:26 allocates (`disk` + 1 GiB) * 9/8 and spares only 4 GiB, whatever
   is promised to others. crates/orchestrator/src/backend/hosts/placement.rs:51 reserves only `disk`.
 - **Elsewhere.** A small engine that starts later takes the room of a running large one that got no file system (read).
-- **Fix.** `Limits::own_disk_bytes` gives the size of the file system, and a host that makes them reserves that. So fewer such engines fit.
+- **Fix.** `Limits::own_disk_bytes` gives the size of the file system, and a host reserves that for each one that it makes.
 - **Test.** `a_host_reserves_what_an_engines_own_file_system_takes`, in `crates/orchestrator`.

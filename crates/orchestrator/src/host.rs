@@ -232,6 +232,7 @@ impl Agent {
             offer,
             engines: Vec::new(),
             gpu_users: Vec::new(),
+            unoffered_bytes: free_disk.saturating_sub(disk),
             orphans: true,
             others: Vec::new(),
         };
@@ -427,7 +428,6 @@ impl Agent {
         launch.delay = launch.delay.max(self.starts_from.saturating_duration_since(Instant::now()));
         // On a host that hands GPUs out, an engine that asked for none must see none.
         let devices = (!self.options.gpu_devices.is_empty()).then_some(devices);
-        let has_own_disk = self.join.offer.own_disk_for(&launch.needs).is_some();
         self.processes.launch(
             launch,
             Place {
@@ -438,7 +438,6 @@ impl Agent {
                 notice: self.options.notice,
                 exposed: self.options.isolation.exposed(),
                 cores,
-                has_own_disk,
             },
         );
     }

@@ -15,8 +15,6 @@ use std::time::{Duration, Instant};
 
 pub(super) const RESERVE_BYTES: u64 = Limits::DISK_RESERVE_BYTES;
 const RESERVE_INODES: u64 = 32 << 10;
-/// What engines' own file systems leave of a host's disk, for spools, images and commands that ask for no `disk`.
-const SPARED_BYTES: u64 = 4 << 30;
 /// Many programs remove what they have written when they fail, so the disk is also looked at while they run.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Only a write tells of a quota, or of a disk that has died.
@@ -26,7 +24,7 @@ const PROBE_BYTES: usize = 256 << 10;
 /// no trace, so they are still measured. Call it before any thread starts.
 pub fn make_own_disk(scratch: &Path, asked_bytes: u64) -> io::Result<std::path::PathBuf> {
     let folder = scratch.join("d");
-    mount_own_disk(&folder, Limits::own_disk_bytes(asked_bytes), SPARED_BYTES).map(|()| folder)
+    mount_own_disk(&folder, Limits::own_disk_bytes(asked_bytes), Limits::DISK_SPARED_BYTES).map(|()| folder)
 }
 
 impl Attempt {

@@ -23,6 +23,8 @@ pub struct Limits {
 impl Limits {
     /// About what a command can fill, and free again, between two looks. With less free, its failure doesn't count.
     pub const DISK_RESERVE_BYTES: u64 = 1 << 30;
+    /// What engines' own file systems leave of a host's disk, for spools, images and commands that have none.
+    pub const DISK_SPARED_BYTES: u64 = 4 << 30;
 
     /// What a file system of its own takes of a host's disk, for an engine that asks for this `disk`. An inode for each block
     /// takes a sixteenth.

@@ -61,6 +61,9 @@ pub struct Launch {
     /// The engines of its host whose GPU it is to share.
     #[serde(default)]
     pub gpu_sharers: Vec<Key>,
+    /// Its host has room reserved for a file system of its own.
+    #[serde(default)]
+    pub has_own_disk: bool,
     /// A hash of the run's team and its program's name.
     #[serde(skip)]
     pub program: Option<u64>,

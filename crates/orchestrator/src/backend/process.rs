@@ -64,8 +64,6 @@ pub(crate) struct Place {
     pub pass_env: Vec<String>,
     /// For its commands alone. With none, they use any.
     pub cores: Vec<usize>,
-    /// Its host has reserved room for a file system of its own.
-    pub has_own_disk: bool,
     /// If it is on a host, so that other machines could take its work.
     pub host_name: Option<String>,
     /// How long its machine has left after a drain begins.
@@ -217,7 +215,7 @@ impl Processes {
         let (key, shared, is_on_host) = (launch.key, self.0.clone(), place.host_name.is_some());
         let line = Ticket {
             exposed: place.exposed.clone(),
-            disk: launch.needs.disk.filter(|_| place.has_own_disk),
+            disk: launch.needs.disk.filter(|_| launch.has_own_disk),
             host_name: place.host_name.clone(),
             ..launch.ticket(shared.folder(key), place.listen)
         }
@@ -373,7 +371,6 @@ impl Backend for LocalBackend {
                 notice: None,
                 exposed: None,
                 cores: Vec::new(),
-                has_own_disk: false,
             },
         );
         Placement::Started

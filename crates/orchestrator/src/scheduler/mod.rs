@@ -550,6 +550,7 @@ impl<B: Backend> Scheduler<B> {
             desk: None,
             badge,
             gpu_sharers: Vec::new(),
+            has_own_disk: false,
             program,
             is_inherited,
         };

@@ -5,6 +5,7 @@
 
 mod health;
 mod others;
+mod own_disks;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
@@ -16,6 +17,7 @@ use crate::transport::{Reader, Writer, within};
 use health::Trust;
 use offshoot_fleet::EngineId;
 use offshoot_graph::Needs;
+use own_disks::OwnDisks;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,9 @@ pub(crate) struct Join {
     /// Those of them that use each of its GPUs.
     #[serde(default)]
     pub gpu_users: Vec<Vec<Key>>,
+    /// What its scratch disk had free beyond `--disk`.
+    #[serde(default)]
+    pub unoffered_bytes: u64,
     /// It understands [`ToHost::Orphan`].
     #[serde(default)]
     pub orphans: bool,
@@ -235,10 +240,13 @@ impl Table {
             self.offers.push(kind);
         }
         let mut machine = Machine::new(join.offer);
+        machine.own_disks = OwnDisks::new(join.unoffered_bytes);
         for (key, needs) in join.engines {
             self.locations.insert(key, self.connections);
             let sharers = join.gpu_users.iter().find(|users| users.contains(&key));
             machine.add(key, needs.clone(), sharers.map_or(&[], Vec::as_slice));
+            // Its host keeps no record of which have one, so the rule is applied again.
+            machine.offer_own_disk(key);
             self.report(Report::Found { key, needs });
         }
         self.hosts.insert(
@@ -325,7 +333,7 @@ impl Table {
             FromHost::Survey(Survey { others, disk }) => {
                 let kind = Offer { name: String::new(), ..host.machine.offer.clone() };
                 self.offers.iter_mut().filter(|it| **it == kind).for_each(|it| it.set_disk(disk));
-                host.machine.set_disk(disk);
+                host.machine.offer.set_disk(disk);
                 host.others.reported = others;
                 self.count_others();
                 self.report(Report::Room);
@@ -396,10 +404,11 @@ impl Backend for Hosts {
         let machine = table.machine_of(launch.key).expect("it was chosen");
         let gpu_sharers = machine.gpu_sharers_for(&launch.needs);
         machine.add(launch.key, launch.needs.clone(), &gpu_sharers);
+        let has_own_disk = machine.offer_own_disk(launch.key);
         launch.program.inspect(|&program| machine.note_program(program));
         machine.starts.used += 1;
         machine.health.launched(launch.key, begins_at);
-        table.send(id, ToHost::Launch(Box::new(Launch { gpu_sharers, ..launch.clone() })));
+        table.send(id, ToHost::Launch(Box::new(Launch { gpu_sharers, has_own_disk, ..launch.clone() })));
         Placement::Started
     }
 

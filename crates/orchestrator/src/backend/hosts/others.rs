@@ -33,6 +33,7 @@ impl Table {
             for (key, needs) in &others.reported {
                 if !machine.has(*key) && self.locations.get(key).is_none_or(|id| !open.contains(id)) {
                     machine.add(*key, needs.clone(), &[]);
+                    machine.offer_own_disk(*key);
                     others.counted.insert(*key);
                 }
             }

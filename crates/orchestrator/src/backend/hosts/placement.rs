@@ -1,11 +1,12 @@
 //! Chooses the host for an engine.
 
 use super::health::{Health, Trust};
+use super::own_disks::OwnDisks;
 use crate::backend::Key;
 use crate::pace::Allowance;
 use crate::protocol::Session;
 use offshoot_fleet::is_among;
-use offshoot_graph::{Limits, Needs};
+use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -63,15 +64,8 @@ impl Offer {
         needs.gpus.unwrap_or(needs.gpu_count().min(self.amounts[GPUS]))
     }
 
-    /// What such an engine's own file system takes, if it gets one.
-    pub fn own_disk_for(&self, needs: &Needs) -> Option<u64> {
-        let asked = needs.disk.filter(|&bytes| self.has_own_disks && bytes > 0)?;
-        Some(Limits::own_disk_bytes(asked)).filter(|&bytes| bytes <= self.amounts[DISK])
-    }
-
     fn taken_by(&self, needs: &Needs) -> Amounts {
-        let disk = self.own_disk_for(needs).or(needs.disk);
-        [Some(1), needs.cpus, needs.memory, disk, Some(self.gpus_for(needs))].map(Option::unwrap_or_default)
+        [Some(1), needs.cpus, needs.memory, needs.disk, Some(self.gpus_for(needs))].map(Option::unwrap_or_default)
     }
 
     /// Whether the engine would fit if nothing else ran here.
@@ -100,6 +94,7 @@ pub(super) struct Machine {
     pub health: Health,
     engines: BTreeMap<Key, Needs>,
     pub used: Amounts,
+    pub own_disks: OwnDisks,
     /// Those that their runs can give back between items.
     offered: BTreeSet<Key>,
     pub starts: Allowance,
@@ -116,8 +111,20 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(offer: Offer) -> Self {
         let (health, engines, used, shared_gpus, kept_for, lost_at) = Default::default();
-        let (offered, starts) = Default::default();
-        Self { offer, offered, starts, programs: Vec::new(), health, engines, used, shared_gpus, kept_for, lost_at }
+        let (offered, starts, own_disks) = Default::default();
+        Self {
+            offer,
+            offered,
+            starts,
+            own_disks,
+            programs: Vec::new(),
+            health,
+            engines,
+            used,
+            shared_gpus,
+            kept_for,
+            lost_at,
+        }
     }
 
     pub fn engines(&self) -> impl Iterator<Item = Key> {
@@ -136,10 +143,19 @@ impl Machine {
         self.engines.insert(key, needs);
     }
 
-    pub fn set_disk(&mut self, bytes: u64) {
-        self.offer.set_disk(bytes);
-        self.used[DISK] =
-            self.engines.values().map(|needs| self.offer.taken_by(needs)[DISK]).fold(0, u64::saturating_add);
+    /// Gives an engine that has just been added a file system of its own, if there is room for that.
+    pub fn offer_own_disk(&mut self, key: Key) -> bool {
+        let disk = self.engines[&key].disk.unwrap_or_default();
+        let free_bytes = self.offer.amounts[DISK].saturating_sub(self.used[DISK].saturating_sub(disk));
+        if self.offer.has_own_disks && self.own_disks.have_room_for(disk, free_bytes) {
+            self.count_own_disk(key);
+        }
+        self.own_disks.has(key)
+    }
+
+    fn count_own_disk(&mut self, key: Key) {
+        let taken = self.own_disks.add(key, self.engines[&key].disk.unwrap_or_default());
+        self.used[DISK] = self.used[DISK].saturating_add(taken);
     }
 
     pub fn has(&self, key: Key) -> bool {
@@ -159,9 +175,13 @@ impl Machine {
     /// The offered engines that stand in the way, if their going would make room.
     fn offers_to_clear(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         let mut rest = Self::new(self.offer.clone());
+        rest.own_disks = OwnDisks::new(self.own_disks.unoffered_bytes);
         for (&key, kind) in self.engines.iter().filter(|(key, _)| !self.offered.contains(key)) {
             let device = self.shared_gpus.iter().find(|sharers| sharers.contains_key(&key));
             rest.add(key, kind.clone(), &Vec::from_iter(device.into_iter().flat_map(BTreeMap::keys).copied()));
+            if self.own_disks.has(key) {
+                rest.count_own_disk(key);
+            }
         }
         let is_in_the_way = |key: &Key| self.offer.is_in_the_way(&self.engines[key], needs, self.used);
         rest.has_room(needs, rest.used).then(|| self.offered.iter().copied().filter(is_in_the_way).collect())
@@ -185,6 +205,7 @@ impl Machine {
         self.offered.remove(&key);
         let freed = self.engines.remove(&key).map(|needs| self.offer.taken_by(&needs));
         self.used = less(self.used, freed.unwrap_or_default());
+        self.used[DISK] = self.used[DISK].saturating_sub(self.own_disks.remove(key));
         let is_still_used = self.shared_gpus.iter_mut().any(|it| it.remove(&key).is_some() && !it.is_empty());
         self.used[GPUS] += u64::from(is_still_used);
         self.shared_gpus.retain(|sharers| !sharers.is_empty());
@@ -433,9 +454,31 @@ mod tests {
         let amounts = [8, 8, 100, 12 << 30, 0];
         for (has_own_disks, has_room) in [(false, true), (true, false)] {
             let mut host = Machine::new(Offer { amounts, has_own_disks, ..Offer::default() });
-            (0..6).for_each(|engine| host.add(Key { session: Session(0), engine }, disk(10), &[]));
+            for key in (0..6).map(|engine| Key { session: Session(0), engine }) {
+                host.add(key, disk(10), &[]);
+                assert_eq!(host.offer_own_disk(key), has_own_disks);
+            }
             assert_eq!(host.offer.has_room(&disk(8 << 10), host.used), has_room);
-            assert!(host.offer.suits(&disk(12 << 10)) && host.offer.own_disk_for(&disk(12 << 10)).is_none());
+            assert!(host.offer.suits(&disk(12 << 10)));
+        }
+    }
+
+    #[test]
+    fn small_engines_go_without_file_systems_once_those_would_take_the_spared_room() {
+        for (offered_gib, unoffered_gib, own_disks) in [(2, 0, 0), (12, 0, 7), (2, 10, 7), (2, 500, 100)] {
+            let amounts = [200, 8, 100, offered_gib << 30, 0];
+            let mut host = Machine::new(Offer { amounts, has_own_disks: true, ..Offer::default() });
+            host.own_disks = OwnDisks::new(unoffered_gib << 30);
+            let keys = (0..100).map(|engine| Key { session: Session(0), engine });
+            let small = Needs { disk: Some(10 << 20), ..Needs::default() };
+            let start = |&key: &Key| {
+                assert!(host.has_room(&small, host.used));
+                host.add(key, small.clone(), &[]);
+                host.offer_own_disk(key)
+            };
+            assert_eq!(keys.clone().filter(start).count(), own_disks);
+            keys.for_each(|key| host.remove(key));
+            assert_eq!(host.used, Amounts::default());
         }
     }
 

@@ -313,6 +313,7 @@ impl Stock {
         let key = Key { session: desk.session, engine: self.last_machine };
         let launch = Launch {
             gpu_sharers: Vec::new(),
+            has_own_disk: false,
             key,
             version: crate::protocol::VERSION.into(),
             needs: needs.clone(),
