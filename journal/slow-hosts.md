@@ -116,6 +116,4 @@ the free slot, and so on for ever.
 - **A program with `once` or `live` has nothing undone,** and neither have linked items or steps outside an `each`. They only have new work kept away.
 - **`on engine()`** gets no more than the orchestrator's dislike of that host.
 - **A host's trees and images, and commands' own traffic,** aren't metered. A link that they fill may be found slow, until it is examined again.
-- **`--slow-links` fails about 3 fresh seeds in 1,000,** such as 7200185, which pass their limit of steps. In the two that were traced, a sender's `Ask` and its `Credit` go to and fro
-  for as long as data is on a slow link, and no host had been found slow. So it isn't among the fresh seeds of `.ci/full`.
 - **Verdicts aren't remembered,** so each run gives a slow host its first round of builds.

@@ -299,3 +299,11 @@ fn light_and_heavy_items_may_take_turns_beside_a_slow_host() {
     let seconds = beside_one_sound_engine(rest, "light0", "light198");
     assert!(seconds < 8.5, "{seconds}");
 }
+
+#[test]
+fn a_sender_does_not_go_on_asking_while_its_data_is_on_a_slow_link() {
+    let options = Options { has_slow_links: true, ..Options::default() };
+    for seed in [7_301_242, 7_400_389] {
+        assert_eq!(simulate(seed, &options, None).failure, None, "seed {seed}");
+    }
+}

@@ -32,6 +32,8 @@ pub(super) struct Channel {
     pub credit: Credit,
     /// The offset up to which confirmation has been asked for.
     confirming: u64,
+    /// Whether a question waits for the arrival of all that has been sent.
+    awaits_arrival: bool,
     /// Where each batch of data ends that the consumer has yet to confirm.
     unconfirmed: VecDeque<u64>,
     /// Where the last large value ends that was announced.
@@ -94,6 +96,7 @@ impl Streams {
                     batches: 0,
                     credit,
                     confirming: pos.offset,
+                    awaits_arrival: false,
                     unconfirmed: VecDeque::new(),
                     announced: 0,
                     settled: 0,
@@ -244,6 +247,7 @@ impl Streams {
         };
         let channel = self.channel(id)?;
         batch.confirm = batch.end.is_some() || pos.offset - channel.confirming > unconfirmed_max;
+        batch.confirm |= std::mem::take(&mut channel.awaits_arrival);
         if batch.after.is_some() {
             channel.unconfirmed.push_back(pos.offset);
             batch.confirm |= channel.unconfirmed.len().is_multiple_of(BATCHES_A_CONFIRMATION);
@@ -285,6 +289,15 @@ impl Streams {
         // It waits for data that has yet to be sent, and each answer would only bring the next question.
         let sent = self.readers[id].pos;
         if credit.need == Need::Next && credit.received == sent && sent.offset < head.offset {
+            return Need::Unsure;
+        }
+        // So would each while data is on its way. It is asked again when it has confirmed that.
+        let is_reading = self.readers[id].mode == Mode::Active && !credit.stopped;
+        if credit.need == Need::Next && credit.received.offset < sent.offset && is_reading {
+            let channel = self.channel(id).expect("it is sending");
+            if channel.confirming <= credit.received.offset && !std::mem::replace(&mut channel.awaits_arrival, true) {
+                self.touch(self.readers[id].stream);
+            }
             return Need::Unsure;
         }
         // A consumer that is ahead has said all that it can too.
