@@ -14,6 +14,8 @@ pub const IDS_PER_INCARNATION: u64 = 1_000_000_000;
 const STEPS_MAX: u64 = 600_000;
 /// Unless its program has so much data that this many steps for each window of it come to more.
 const STEPS_A_WINDOW_MAX: u64 = 8;
+/// Renewals come with time, and not with work. So many for each lease that has passed are no steps.
+const RENEWALS_A_LEASE_MAX: u64 = 1000;
 /// More than this, with nothing else between them, means that an engine spins.
 const TIMERS_IN_A_ROW_MAX: u64 = 100_000;
 /// A run hangs if nothing moves for this many leases, and for [`RETRY_PATIENCE`] more.
@@ -157,6 +159,8 @@ impl World<'_> {
         } else {
             Time::ZERO
         };
+        let renewals_max = (self.now.div_duration_f64(lease) as u64).saturating_mul(RENEWALS_A_LEASE_MAX);
+        let steps = self.steps.saturating_sub(self.network.renewals.min(renewals_max));
         match &self.phase {
             Phase::Lingering if has_dormant_runners => {}
             Phase::Closing { outcome, age } if !self.journal.busy => self.close(&outcome.clone(), *age)?,
@@ -164,9 +168,7 @@ impl World<'_> {
             _ if self.timers_in_a_row > TIMERS_IN_A_ROW_MAX => {
                 return Err(self.examine(Check::Liveness, check::SPINNING));
             }
-            _ if self.steps > STEPS_MAX
-                && self.steps > *self.steps_for_data.get_or_init(|| self.count_steps_for_data()) =>
-            {
+            _ if steps > STEPS_MAX && steps > *self.steps_for_data.get_or_init(|| self.count_steps_for_data()) => {
                 return Err(self.examine(Check::Liveness, "the run goes round in circles"));
             }
             _ if idle

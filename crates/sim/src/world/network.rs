@@ -66,6 +66,8 @@ pub struct Network {
     links: BTreeMap<(EngineId, EngineId), Link>,
     partitions: BTreeMap<u64, Partition>,
     pub delivered: u64,
+    /// Those of them that only renewed a lease.
+    pub renewals: u64,
     /// Whether the message that is being delivered is a mangled one.
     pub is_lying: bool,
     pub misstates_next_commit: bool,
@@ -138,6 +140,7 @@ impl World<'_> {
             return self.hand_over(&letter, rollback);
         }
         self.network.delivered += 1;
+        self.network.renewals += u64::from(message.renews_lease());
         let place = self.network.delivered;
         match &mut self.meddling {
             Meddling::Survey(survey) => survey.note(place, &message),
