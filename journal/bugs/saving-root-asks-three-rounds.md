@@ -9,5 +9,5 @@ Group: 10
 - **Cause.** While a save was under way, an ask read the number after it twice, and so took three rounds. Three of 2 s barely fit in the hold.
 - **Fix.** The first reading serves. A fence from before the ask can be no further on, and the root's own object is still read last.
 - **Then.** On a debug build, 8 of 8 such runs succeeded, and none started a command twice. Three of them had 2.1 to 3.9 s a request.
-- **What is left.** [slow-store-restarts-command](slow-store-restarts-command.md).
+- **What is left.** [slow-store-stops-command](slow-store-stops-command.md).
 - **Test.** `an_ask_behind_a_save_takes_two_rounds`.

@@ -2,6 +2,9 @@
 //!
 //! A root is sure of its run for one lease from a time after which it found no fence. A successor waits for as long. Beyond
 //! that it is unsure, and holds still. Its machine's lookout usually finds that out for all of its roots.
+//!
+//! A late answer would start its commands only for them to stop again. So a lapse is ended by a prompt answer, or by late ones
+//! that have left no gap for a lease. Each further lapse doubles that time, until an answer is prompt.
 
 use std::time::Duration;
 
@@ -18,6 +21,8 @@ const LEASE_MIN: Duration = Duration::from_secs(1);
 const ASKS_A_LEASE: u32 = 4;
 /// How often a root that is late looks at its machine's word.
 const LOOKS_A_LEASE: u32 = 16;
+/// After an answer that has taken no more than this part of a lease, there is time for another.
+const PROMPT_ANSWERS_A_LEASE: u32 = 2;
 
 /// What a root's machine has to say of its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +51,11 @@ pub enum Certainty {
 pub struct Hold {
     lease: Duration,
     sure_at: Duration,
+    /// The same, but for late answers that have yet to end a lapse.
+    held_from: Duration,
+    gapless_since: Duration,
+    /// How many lapses late answers have ended since the last prompt one.
+    relapses: u32,
     next_ask: Duration,
     looked_at: Duration,
     /// For how long it has been late. A pause of its own process counts for little.
@@ -55,8 +65,18 @@ pub struct Hold {
 
 impl Hold {
     pub fn new(lease: Duration, sure_at: Duration) -> Self {
-        let (next_ask, looked_at, lateness, is_fenced) = Default::default();
-        Self { lease: lease.max(LEASE_MIN), sure_at, next_ask, looked_at, lateness, is_fenced }
+        let (gapless_since, relapses, next_ask, looked_at, lateness, is_fenced) = Default::default();
+        Self {
+            lease: lease.max(LEASE_MIN),
+            sure_at,
+            held_from: sure_at,
+            gapless_since,
+            relapses,
+            next_ask,
+            looked_at,
+            lateness,
+            is_fenced,
+        }
     }
 
     /// Also how long an ask may take.
@@ -70,7 +90,7 @@ impl Hold {
 
     /// No command of the root's may run beyond this.
     pub fn until(&self) -> Duration {
-        self.sure_at.saturating_add(self.lease)
+        self.held_from.saturating_add(self.lease)
     }
 
     pub fn certainty(&self, now: Duration) -> Certainty {
@@ -120,12 +140,20 @@ impl Hold {
     }
 
     pub fn on_answer(&mut self, now: Duration, answer: Answer) {
-        match answer {
-            Answer::Fenced => self.is_fenced = true,
-            Answer::OursAfter(time) => {
-                self.sure_at = self.sure_at.max(time);
-                self.lateness = self.lateness.min(now.saturating_sub(self.renewal_at()));
-            }
+        let Answer::OursAfter(time) = answer else { return self.is_fenced = true };
+        if now >= self.sure_at.saturating_add(self.lease) {
+            self.gapless_since = now;
         }
+        self.sure_at = self.sure_at.max(time);
+        if now.saturating_sub(self.sure_at) <= self.lease / PROMPT_ANSWERS_A_LEASE {
+            self.relapses = 0;
+        } else if now >= self.until() {
+            if now.saturating_sub(self.gapless_since) < self.lease.saturating_mul(2_u32.saturating_pow(self.relapses)) {
+                return;
+            }
+            self.relapses += 1;
+        }
+        self.held_from = self.sure_at;
+        self.lateness = self.lateness.min(now.saturating_sub(self.renewal_at()));
     }
 }

@@ -44,6 +44,9 @@ struct Trial {
 struct Findings {
     asks_at_once_max: usize,
     last_unsure_at: Option<Duration>,
+    /// Of the first root: how often its commands have had to stop, and the most that has counted toward its deadline.
+    lapses: u32,
+    time_unsure_max: Option<Duration>,
 }
 
 impl Trial {
@@ -51,6 +54,7 @@ impl Trial {
         let mut holds = Vec::from_iter((0..ROOTS).map(|_| Hold::new(LEASE, Duration::ZERO)));
         let (mut queue, mut findings) = (VecDeque::<Errand>::new(), Findings::default());
         let (mut bulletin, mut credit, mut next_saves) = (Duration::ZERO, 0.0, vec![Duration::ZERO; ROOTS]);
+        let mut was_sure = true;
         for now in (0..).map(|step| STEP * step).take_while(|now| *now < TROUBLE.end + 4 * LEASE) {
             let (rate, delay) = if TROUBLE.contains(&now) { (self.rate, self.delay) } else { (AMPLE_RATE, STEP) };
             let errand = |purpose, requests, patience: Duration| {
@@ -77,6 +81,9 @@ impl Trial {
                     Certainty::Sure => {}
                 }
             }
+            let is_sure = holds[0].certainty(now) == Certainty::Sure;
+            findings.lapses += u32::from(std::mem::replace(&mut was_sure, is_sure) && !is_sure);
+            findings.time_unsure_max = findings.time_unsure_max.max(holds[0].time_unsure());
             let asks = queue.iter().filter(|errand| matches!(errand.purpose, Purpose::Ask(_))).count();
             findings.asks_at_once_max = findings.asks_at_once_max.max(asks);
             credit = f64::min(credit, 1.0) + rate * STEP.as_secs_f64();
@@ -125,6 +132,27 @@ fn two_seconds_a_request_leave_every_root_sure() {
         let trial = Trial { rate: AMPLE_RATE * 10.0, delay: Duration::from_secs(2), late_word, has_lookout };
         assert_eq!(trial.run().last_unsure_at, None, "with a lookout: {has_lookout}");
     }
+}
+
+#[test]
+fn answers_that_are_always_late_stop_a_roots_commands_once_and_count_toward_its_deadline() {
+    for (has_lookout, late_word, delays) in [(true, Word::Waits, 2500..5000), (false, Word::Nothing, 2000..3400)] {
+        for delay in delays.step_by(200).map(Duration::from_millis) {
+            let findings = Trial { rate: AMPLE_RATE * 10.0, delay, late_word, has_lookout }.run();
+            let has_held_still = findings.time_unsure_max > Some(4 * LEASE) && has_recovered(&findings);
+            assert!(findings.lapses == 0 || (findings.lapses == 1 && has_held_still), "{delay:?}: {findings:?}");
+        }
+    }
+}
+
+#[test]
+fn late_answers_that_leave_no_gap_for_a_lease_end_a_lapse() {
+    let (mut hold, age) = (Hold::new(LEASE, Duration::ZERO), LEASE / 10 * 7);
+    let certainties = (20..26).map(|quarter| LEASE / 4 * quarter).map(|now| {
+        hold.on_answer(now, Answer::OursAfter(now - age));
+        hold.certainty(now) == Certainty::Sure
+    });
+    assert_eq!(Vec::from_iter(certainties), [false, false, false, false, true, true]);
 }
 
 #[test]

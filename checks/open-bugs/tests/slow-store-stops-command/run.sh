@@ -1,5 +1,5 @@
 #!/bin/bash
-# A store answers every request, but takes 0.4 leases over each. A command on the root is stopped and started again for as long as that lasts.
+# A store answers every request, but takes 0.4 leases over each. A command on the root is stopped until the store is quicker.
 . "$(dirname "$0")/../lib.sh"
 start_s3; echo 0 > delay
 bg python3 "$HERE/proxy.py" "${AWS_ENDPOINT_URL##*:}" 2> /dev/null; until_ '[ -s port ]'
