@@ -12,6 +12,7 @@ use crate::confirming::Repeat;
 use crate::error::{Error, explain};
 use crate::settings::Settings;
 use crate::signer::{Signer, is_signed};
+use crate::uplink::{Outflow, Uplink};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
@@ -36,15 +37,13 @@ use tokio::time::{Instant, timeout};
 /// A page of a thousand keys, each of the greatest length and all in escapes, is under half of this.
 const DOCUMENT_BYTES_MAX: usize = 16 << 20;
 /// A body is handed over in pieces of this size, each of which counts as progress.
-const PIECE_BYTES_MAX: usize = 256 << 10;
-/// The last of a body drains from the socket unseen. It is taken to go at least this fast.
-const SOCKET_BYTES_MAX: u64 = 4 << 20;
-const BYTES_A_SECOND_MIN: u64 = 256 << 10;
+const PIECE_BYTES_MAX: usize = 16 << 10;
 /// A larger body is hashed on a thread of its own, beside the others.
 const HASHED_IN_PLACE_BYTES_MAX: u64 = 256 << 10;
 const PIECES_HASHED_AT_ONCE_MAX: usize = 64;
 const CONTENT_MD5: &str = "content-md5";
 
+static UPLINK: LazyLock<Uplink> = LazyLock::new(Uplink::default);
 static REPEATED_BEGINS: AtomicU32 = AtomicU32::new(0);
 
 /// How often this process has repeated a request to begin an upload. Each may have left one whose id nobody knows.
@@ -116,22 +115,25 @@ async fn try_once(
     body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
     silence: Duration,
 ) -> Result<Response<Bytes>, Trouble> {
-    let progress = Progress::default();
+    let (progress, outflow) = (Progress::default(), Arc::new(Mutex::new(Outflow::default())));
     let mut builder = client()?.request(request.method.clone(), request.uri.to_string());
     if len > 0 {
-        let progress = progress.clone();
-        builder = builder.body(reqwest::Body::wrap_stream(body.inspect(move |_| progress.note())));
+        let (progress, outflow) = (progress.clone(), outflow.clone());
+        let note = move |piece: &Bytes| {
+            progress.note();
+            UPLINK.note_taken(&mut outflow.lock(), piece.len(), Instant::now());
+        };
+        builder = builder.body(reqwest::Body::wrap_stream(body.map_ok(pieces).try_flatten().inspect_ok(note)));
     }
     let mut headers = request.headers.clone();
     if len > 0 || matches!(request.method, Method::PUT | Method::POST) {
         headers.insert(CONTENT_LENGTH, len.into());
     }
-    let draining = Duration::from_secs(len.min(SOCKET_BYTES_MAX) / BYTES_A_SECOND_MIN);
-    let mut answer = progress.watch(builder.headers(headers).send(), silence + draining).await?;
+    let mut answer = progress.watch(builder.headers(headers).send(), || silence + UPLINK.draining_time(len)).await?;
 
     let is_content = answer.status().is_success() && expected_document(request).is_none();
     let mut content = Vec::with_capacity((answer.content_length().unwrap_or(0) as usize).min(DOCUMENT_BYTES_MAX));
-    while let Some(chunk) = progress.watch(answer.chunk(), silence).await? {
+    while let Some(chunk) = progress.watch(answer.chunk(), || silence).await? {
         content.extend_from_slice(&chunk);
         if !is_content && content.len() > DOCUMENT_BYTES_MAX {
             return Err(Trouble::Lasting(format!("the answer is over {} MiB", DOCUMENT_BYTES_MAX >> 20)));
@@ -208,14 +210,18 @@ impl Progress {
         *self.0.lock() = Instant::now();
     }
 
-    async fn watch<T>(&self, work: impl Future<Output = reqwest::Result<T>>, silence: Duration) -> Result<T, Trouble> {
+    async fn watch<T>(
+        &self,
+        work: impl Future<Output = reqwest::Result<T>>,
+        silence: impl Fn() -> Duration,
+    ) -> Result<T, Trouble> {
         let mut work = std::pin::pin!(work);
         self.note();
         loop {
             match timeout(CHECK_PERIOD, &mut work).await {
                 Ok(Err(error)) if error.is_connect() => return Err(Trouble::Declined(explain(&error.without_url()))),
                 Ok(result) => return result.map_err(|error| Trouble::Passing(explain(&error.without_url()))),
-                Err(_) if self.0.lock().elapsed() >= patience::silence_max(silence) => return Err(Trouble::Silence),
+                Err(_) if patience::silence_max(silence()) <= self.0.lock().elapsed() => return Err(Trouble::Silence),
                 Err(_) => {}
             }
         }
@@ -254,7 +260,6 @@ impl HttpService for Connector {
             request.headers.insert(CHECKSUM_MODE.0, HeaderValue::from_static(CHECKSUM_MODE.1));
         }
         let whole = || body.clone().into_data_stream().map_err(io::Error::other);
-        let in_pieces = || whole().map_ok(pieces).try_flatten();
         let (is_for_store, is_replacement) =
             (is_signed(&request), request.method == Method::PUT && request.headers.contains_key(IF_MATCH));
         // The library would keep only the words of a refusal. It is left those that answer a condition.
@@ -264,7 +269,7 @@ impl HttpService for Connector {
             status if is_for_store && status.as_u16() >= 400 => Err(refusal(&answer)),
             _ => Ok(answer),
         };
-        let answer = exchange(request, &self.0, body.content_length() as u64, in_pieces, || {}).await;
+        let answer = exchange(request, &self.0, body.content_length() as u64, whole, || {}).await;
         let answer = answer.and_then(keep_code).map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         Ok(answer.map(Into::into))
     }

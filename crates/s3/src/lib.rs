@@ -22,6 +22,7 @@ mod renewal;
 mod runtime;
 mod settings;
 mod signer;
+mod uplink;
 mod upload;
 
 pub use bucket::Server;
