@@ -37,7 +37,8 @@ In the second, roots that hold still take their load away, become sure, and over
 ## Costs
 
 - A root that has commands of its own makes one save before the first. Those commands now stop in an outage as an engine's do.
-- A run on a store that is late again and again can restart its commands without end, since no attempt is charged. `--timeout` bounds that.
-- [cut-off-host-keeps-still-root](bugs/cut-off-host-keeps-still-root.md).
+- A run on a store that is late and prompt by turns can restart its commands without end, since no attempt is charged. `--timeout` bounds that.
+  One that [stays late](bugs/slow-store-restarts-command.md) stops them once.
+- A host that alone loses the store [keeps its roots for 22 s](bugs/cut-off-host-keeps-still-root.md).
 
 The simulator of `custody` has the real holds, but only a model of the lookout. The service's own simulator still has no rate.

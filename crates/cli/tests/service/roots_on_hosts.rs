@@ -160,6 +160,25 @@ fn a_lost_hosts_root_is_replaced_on_another() {
 
 #[test]
 #[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
+fn a_root_whose_host_alone_loses_the_store_is_replaced_on_another() {
+    with_shared(|shared| {
+        let mut fleet = Fleet::start(&shared, &[]);
+        let is_out = crate::shared_state::with_outages(&mut fleet.replica, "");
+        let _cut_off = fleet.host("a", &[]);
+        fleet.replica.environment.clear();
+        let (replica, id) = (&fleet.replica, fleet.submit("run", "10s"));
+        replica.await_starts("run", 1);
+        let _heir = fleet.host("b", &[]);
+        is_out.store(true, std::sync::atomic::Ordering::SeqCst);
+        fleet.await_log("it can't reach the store");
+        expect_success(replica, &id, (replica, "run"), 2);
+        is_out.store(false, std::sync::atomic::Ordering::SeqCst);
+        eventually("the old root to end", || fleet.stays("a").is_empty().then_some(()));
+    });
+}
+
+#[test]
+#[ignore = "needs `weed`, `initdb` and `pg_ctl` on PATH"]
 fn a_root_outlives_its_agent_and_keeps_its_place_and_a_cancel_reaches_the_next() {
     with_shared(|shared| {
         let fleet = Fleet::start(&shared, &[]);

@@ -141,6 +141,8 @@ pub struct Queue {
     starts: Semaphore,
     new_ids: new_ids::NewIds,
     sightings: std::sync::Mutex<offshoot_custody::Sightings>,
+    /// Only a replica keeps asking.
+    store_answered_at: tokio::sync::watch::Sender<tokio::time::Instant>,
     /// In Unix seconds. A row from before then may be from a backup, and not know that its run has begun.
     opened_at: f64,
     /// Locked until the runs that an earlier service left have been looked over.
@@ -221,6 +223,7 @@ impl Queue {
             starts: Semaphore::new(STARTS_AT_ONCE_MAX),
             new_ids: Default::default(),
             sightings: Default::default(),
+            store_answered_at: tokio::sync::watch::Sender::new(tokio::time::Instant::now()),
             opened_at: now(),
             adopting: Arc::default(),
         });

@@ -64,7 +64,8 @@ pub async fn join(queue: &Arc<Queue>) -> Result {
     // Its time may be from before this machine was restarted.
     _ = std::fs::remove_file(bulletin_path(queue));
     let heart = beat(queue, Heart::default()).await?;
-    let (news_of_store, store_answered_at) = watch::channel(Instant::now());
+    let (news_of_store, store_answered_at) = (queue.store_answered_at.clone(), queue.store_answered_at.subscribe());
+    news_of_store.send_replace(Instant::now());
     let lookout = Lookout::new(queue.options.shared_state().unwrap_or_default(), bulletin_path(queue));
     // The probe of the store is a look for take-overs, which spares each root its own.
     let on_answer =

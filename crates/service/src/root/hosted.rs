@@ -33,6 +33,8 @@ pub enum Order {
 #[serde(rename_all = "snake_case")]
 pub enum News {
     Ping,
+    /// In place of that, while the host gets no answer from the store.
+    CutOff,
     /// The root is gone or never began, and the store has its last words.
     Ended {
         how: Result<String>,

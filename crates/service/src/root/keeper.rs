@@ -99,8 +99,9 @@ impl RootKeeper for Keeper {
 impl Keeper {
     async fn serve(self: Arc<Self>, mut tether: Tether, job: Job, listen: IpAddr) {
         let (cancel, path) = (Notify::new(), random_hex(8).map(|name| self.data.join("runs").join(name)));
+        let prefix = job.assignment.prefix.clone().unwrap_or_default();
         let keep_in_touch = async {
-            while tether.send(News::Ping).await.is_ok() {
+            while tether.send(if self.lookouts.is_cut_off(&prefix) { News::CutOff } else { News::Ping }).await.is_ok() {
                 match timeout(PING_PERIOD, tether.receive()).await {
                     Ok(Ok(Order::Cancel)) => cancel.notify_one(),
                     Ok(Err(_)) => break,

@@ -5,14 +5,18 @@ use crate::queue::rows;
 use crate::root::Traces;
 use crate::root::hosted::{Job, News, Order};
 use crate::{Error, Result};
-use offshoot_custody::{Cause, Driver, RETRY_PAUSE, RootEnd, SILENCE_MAX, StartMode};
+use offshoot_custody::{Cause, Driver, LOOK_PATIENCE, RETRY_PAUSE, RootEnd, SILENCE_MAX, StartMode};
 use offshoot_orchestrator::{RootClient, Tether};
 use std::io;
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 /// Each try has this long, even after the deadline. The run's row gives the reason for a longer wait.
 const SEARCH_TIME_MIN: Duration = Duration::from_secs(3);
+/// A host that has no answer from the store for this long, while this replica has, is given up. After an outage of both,
+/// its looks may hang for a while yet.
+const CUT_OFF_MAX: Duration = LOOK_PATIENCE.saturating_add(Duration::from_secs(2));
 
 /// A run's wait since a host last started a root for it. It has the run's deadline, and costs no resume.
 #[derive(Default)]
@@ -41,11 +45,11 @@ impl Supervisor {
         let job = Job { assignment, release, orchestrator_token, upload_max, keep_for, sent_at: offshoot_os::now() };
         let watch = async {
             tether.send(job).await?;
-            if let Some(ended) = self.unless_cancelled(await_end(&mut tether)).await {
+            if let Some(ended) = self.unless_cancelled(await_end(&mut tether, &queue.store_answered_at)).await {
                 return ended;
             }
             _ = tether.send(Order::Cancel).await;
-            await_end(&mut tether).await
+            await_end(&mut tether, &queue.store_answered_at).await
         };
         let (ended, id) = (watch.await, &self.row.run.id);
         match ended {
@@ -126,11 +130,21 @@ fn refusal(how: &Result<String>, traces: &Traces) -> Option<String> {
     }
 }
 
-async fn await_end(tether: &mut Tether) -> io::Result<(Result<String>, Traces)> {
+async fn await_end(
+    tether: &mut Tether,
+    store_answered_at: &watch::Sender<Instant>,
+) -> io::Result<(Result<String>, Traces)> {
+    let mut no_worse_at = Instant::now();
     loop {
         let news = timeout(SILENCE_MAX, tether.receive()).await.map_err(|_| io::Error::other("it is silent"))?;
-        if let News::Ended { how, traces } = news? {
-            return Ok((how, *traces));
+        match news? {
+            News::Ended { how, traces } => return Ok((how, *traces)),
+            News::CutOff if store_answered_at.borrow().elapsed() < SILENCE_MAX => {}
+            News::CutOff | News::Ping => no_worse_at = Instant::now(),
+        }
+        // The next term leaves the root alone, unless that holds still.
+        if no_worse_at.elapsed() > CUT_OFF_MAX {
+            return Err(io::Error::other("it can't reach the store"));
         }
     }
 }
