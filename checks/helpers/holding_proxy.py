@@ -5,7 +5,7 @@ import os
 import sys
 
 
-async def copy(reader, writer, is_request):
+async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_request: bool) -> None:
     try:
         while data := await reader.read(1 << 20):
             if is_request:
@@ -19,12 +19,12 @@ async def copy(reader, writer, is_request):
     writer.close()
 
 
-async def serve(reader, writer):
+async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     answers, requests = await asyncio.open_connection("127.0.0.1", int(sys.argv[2]))
     await asyncio.gather(copy(reader, requests, True), copy(answers, writer, False))
 
 
-async def main():
+async def main() -> None:
     await (await asyncio.start_server(serve, "127.0.0.1", int(sys.argv[1]))).serve_forever()
 
 
