@@ -1,5 +1,4 @@
-//! How long an engine that is ending waits for its stopped commands: until they are gone, or its lease ends. Their guard
-//! kills them after their grace, but their last lines take as long as the root does to save them.
+//! How long an engine that is ending waits for its stopped commands: for their grace, but never beyond its lease.
 
 use crate::Time;
 
@@ -10,23 +9,21 @@ pub(crate) struct Grace {
     length: Time,
     lease: Time,
     ends_at: Time,
-    /// The root has no lease of its own, and waits for as long as another engine would.
-    gives_up_at: Time,
     expiry: Time,
     asked_at: Option<Time>,
 }
 
 impl Grace {
     pub fn new(length: Time, lease: Time) -> Self {
-        Self { length, lease, ends_at: Time::MAX, gives_up_at: Time::MAX, expiry: Time::MAX, asked_at: None }
+        Self { length, lease, ends_at: Time::MAX, expiry: Time::MAX, asked_at: None }
     }
 
     pub fn begin(&mut self, now: Time, expiry: Time) {
-        (self.ends_at, self.gives_up_at, self.expiry) = (now + self.length, now + self.length.max(self.lease), expiry);
+        (self.ends_at, self.expiry) = (now + self.length, expiry);
     }
 
     pub fn until(&self) -> Time {
-        self.gives_up_at.min(self.expiry)
+        self.ends_at.min(self.expiry)
     }
 
     /// When to ask the root for a longer lease.

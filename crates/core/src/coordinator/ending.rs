@@ -274,6 +274,8 @@ impl Coordinator {
         Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|engine| self.stop_granting(engine));
         self.spend_tokens_at_end(outcome.status);
         self.direct(Directive::FlushCheckpoints);
+        // The log is kept whole: the commands that are stopped are heard until they are gone.
+        let patience = self.settings.lease.min(self.settings.grace + LOG_DELIVERY_MAX);
         if outcome.status != Status::Succeeded {
             let at_work = self.members.iter().filter(|(_, member)| member.parent.is_some());
             for engine in Vec::from_iter(at_work.map(|(&engine, _)| engine)) {
@@ -286,8 +288,7 @@ impl Coordinator {
                 .into_iter()
                 .for_each(|engine| self.on_release(engine, false));
         }
-        // The log is kept whole: the commands that are stopped are heard until they are gone, or their leases end.
-        self.departing.limit(self.now + self.settings.lease);
+        self.departing.limit(self.now + patience);
         self.direct(Directive::StopCommands);
         self.dismiss_all();
         let (engine_seconds, bytes_redone) = (self.broker.engine_seconds(self.now), self.bytes_redone);
