@@ -6,7 +6,7 @@ use offshoot_os::{next_data, read_at, write_at};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 
 /// Holes are made of whole blocks of this size, as on most file systems.
 const BLOCK_BYTES: u64 = 4096;
@@ -89,6 +89,20 @@ pub fn write_sparse(file: &File, layout: &FileLayout, mut offset: u64, mut data:
         }
     }
     Ok(())
+}
+
+/// Fills a new file, and leaves the holes open.
+pub fn copy_content(mut from: &File, mut to: &File) -> io::Result<()> {
+    let (length, mut at) = (from.metadata()?.len(), 0);
+    while let data = next_data(from, at, length)
+        && !data.is_empty()
+    {
+        from.seek(SeekFrom::Start(data.start))?;
+        to.seek(SeekFrom::Start(data.start))?;
+        io::copy(&mut from.take(data.end - data.start), &mut to)?;
+        at = data.end;
+    }
+    if at < length { to.set_len(length) } else { Ok(()) }
 }
 
 fn is_zeros(block: &[u8]) -> bool {

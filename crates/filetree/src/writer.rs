@@ -3,7 +3,7 @@
 use crate::clashes::{Fingerprint, ItemClashes, Spellings};
 use crate::confine::{check_link_target, real_place};
 use crate::unpacked::Unpacked;
-use crate::{Folders, about, check_relative, refusal, shown, write_sparse};
+use crate::{Folders, Holders, about, check_relative, copy_content, group_of, if_settable, refusal, shown, write_sparse};
 use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::{file_identity, path_from_bytes, set_file_mode, set_modified, symlink};
 use std::fs::{self, File};
@@ -17,6 +17,7 @@ pub struct TreeWriter {
     spellings: Spellings,
     clashes: ItemClashes,
     unpacked: Unpacked,
+    holders: Holders,
     current: Option<Current>,
 }
 
@@ -35,8 +36,9 @@ impl TreeWriter {
     /// `dir` must exist. A file or link takes the place of an earlier file or link, unless two items of one `each` give
     /// them and they differ.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        let (dir, (spellings, clashes, unpacked)) = (dir.into(), Default::default());
-        Self { folders: Folders::new(dir.clone(), |mode, _, _| mode), dir, spellings, clashes, unpacked, current: None }
+        let (dir, (spellings, clashes, unpacked, holders)) = (dir.into(), Default::default());
+        let folders = Folders::new(dir.clone(), |mode, _, _| mode);
+Self { folders, dir, spellings, clashes, unpacked, holders, current: None }
     }
 
     pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {
@@ -89,10 +91,7 @@ impl TreeWriter {
             }
             (FileKind::File, Some(file), _) => {
                 close(file, header, on_disk, *length)?;
-                let first = first.and_then(|first| real_place(&self.dir, first).ok());
-                if let Some(first) = first.filter(|first| are_alike(first, on_disk)) {
-                    self.create(header, on_disk, |link| hard_link(&first, link))?;
-                }
+                self.join_group(header, on_disk, *length)?;
             }
             (FileKind::File, None, first) => {
                 let first = first.map_or(&[][..], |first| first);
@@ -103,6 +102,20 @@ impl TreeWriter {
         }
         self.unpacked.note(header);
         self.clashes.end(&header.path, on_disk)
+    }
+
+    /// Makes a file that has been written another name of an earlier one, if they were one in their source.
+    fn join_group(&mut self, header: &FileHeader, on_disk: &Path, body_bytes: u64) -> io::Result<()> {
+        let (group, first) = (group_of(header), header.layout.same_as.as_ref());
+        let likeness = [body_bytes.to_le_bytes(), header.notes.time.unwrap_or(0).to_le_bytes()].concat();
+        let names = self.holders.get(group, &likeness).into_iter().chain(first);
+        let holder = names.filter_map(|name| real_place(&self.dir, name).ok()).find(|place| are_alike(place, on_disk));
+        match holder {
+            Some(holder) => self.create(header, on_disk, |link| hard_link(&holder, link))?,
+            None if first.is_some() => self.holders.note(group, &likeness, &header.path),
+            None => {}
+        }
+        Ok(())
     }
 
     /// `make` must fail if anything is in its place, so that it never follows a link.
@@ -135,9 +148,10 @@ pub fn lost_first_name(first: &[u8]) -> String {
 pub fn hard_link(first: &Path, link: &Path) -> io::Result<()> {
     match fs::hard_link(first, link) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists && fs::symlink_metadata(first)?.is_file() => {
-            File::create_new(link)?;
-            fs::copy(first, link)?;
-            set_modified(link, file_identity(&fs::metadata(first)?).modified_ns)
+            let (original, metadata) = (File::open(first)?, fs::metadata(first)?);
+            copy_content(&original, &offshoot_os::private_file_options().write(true).create_new(true).open(link)?)?;
+            set_modified(link, file_identity(&metadata).modified_ns)?;
+            if_settable(fs::set_permissions(link, metadata.permissions()))
         }
         result => result,
     }

@@ -126,18 +126,23 @@ impl Layout {
             }
             return Ok(());
         }
-        let first = header.layout.same_as.as_ref().filter(|_| header.lacks_content());
-        if let Some(first) = first
+        self.claim_names(root, header)?;
+        root.check_outside_record(&path)?;
+        root.claims.lock().write(&path, self.owner(index))?;
+        root.misses.check_write(&path, self.sink)
+    }
+
+    /// Fails for a hard link that has lost the file it names, and lets later links name this one.
+    pub fn claim_names(&self, root: &SinkRoot, header: &FileHeader) -> Result<()> {
+        if let Some(first) = header.layout.same_as.as_ref().filter(|_| header.lacks_content())
             && !(self.is_written(root, first) && self.is_of_same_archive(root, header, first)?)
         {
-            return fail(format!("can't write `{}`: {}", path.display(), lost_first_name(first)));
+            return fail(format!("can't write `{}`: {}", self.place(&header.path).display(), lost_first_name(first)));
         }
         if let Some(archive) = header.notes.archive() {
             root.identities.lock().first_seen(&root.journal, self.unpacked_key(archive, &header.path), 0)?;
         }
-        root.check_outside_record(&path)?;
-        root.claims.lock().write(&path, self.owner(index))?;
-        root.misses.check_write(&path, self.sink)
+        Ok(())
     }
 
     fn prepare(
@@ -454,7 +459,7 @@ fn have_same_folders(last: &FileHeader, next: &FileHeader) -> bool {
 }
 
 /// Of a symbolic link, its target.
-fn content_of(record: &Record) -> Prefix {
+pub fn content_of(record: &Record) -> Prefix {
     if is_staged(&record.header) { record.body } else { Prefix::default().then(&record.header.layout.target) }
 }
 

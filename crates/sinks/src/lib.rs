@@ -13,6 +13,7 @@ pub mod closed;
 pub mod commit;
 mod file;
 mod layout;
+mod link_groups;
 mod manifest;
 pub mod own_stdout;
 pub mod piped;

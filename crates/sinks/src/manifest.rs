@@ -15,6 +15,8 @@ use std::path::Path;
 pub struct Record {
     pub header: FileHeader,
     pub body: Prefix,
+    /// Where it starts in the manifest.
+    pub offset: u64,
 }
 
 /// A place between records.
@@ -54,6 +56,14 @@ pub fn visit(
     visit_file((manifest.file()?, &manifest.path), place, end, visit)
 }
 
+/// The record with this [`Record::offset`].
+pub fn read_at(manifest: &Staged, offset: u64) -> Result<Record> {
+    let (mut place, mut found) = (Place::default(), None);
+    place.log.len = offset;
+    visit(manifest, &mut place, offset + 1, |_, record| Ok(found.replace(record).is_some()))?;
+    Ok(found.expect("it has visited one"))
+}
+
 pub fn visit_file(
     (file, path): (&File, &Path),
     place: &mut Place,
@@ -67,7 +77,7 @@ pub fn visit_file(
         fields.clear();
         reader.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut fields).cant("read", path)?;
         let (header, body): (Bytes, Prefix) = decode(&fields)?;
-        if !visit(place.files, Record { header: FileHeader::decode(&header), body })? {
+        if !visit(place.files, Record { header: FileHeader::decode(&header), body, offset: place.log.len })? {
             return Ok(false);
         }
         *place = Place { log: place.log.then(&length).then(&fields), files: place.files + 1 };

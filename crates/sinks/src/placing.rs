@@ -4,7 +4,7 @@
 
 use crate::rivals::{check_not_behind, lock_name};
 use crate::root::SinkRoot;
-use offshoot_filetree::if_settable;
+use offshoot_filetree::{copy_content, if_settable};
 use offshoot_os::{file_mode, path_bytes, read_at};
 use offshoot_state::encoding::key_of;
 use offshoot_state::error::{Context, Result, diverged, found};
@@ -333,18 +333,19 @@ impl Placing<'_> {
             unwatch(&earlier);
             fs::remove_file(&earlier).cant("remove", &earlier)?;
         }
-        if staged.symlink_metadata().cant("read", staged)?.is_symlink() {
+        let metadata = staged.symlink_metadata().cant("read", staged)?;
+        if metadata.is_symlink() {
             offshoot_os::symlink(&fs::read_link(staged).cant("read", staged)?, &beside).cant("write", path)?;
+            if_settable(offshoot_os::set_modified(&beside, offshoot_os::file_identity(&metadata).modified_ns))
+                .cant("set the time of", path)?;
             return Ok((root.areas.take_in(&beside, folder, &root.unsynced)?, None));
         }
-        let mut copy =
+        let copy =
             offshoot_os::private_file_options().write(true).create_new(true).open(&beside).cant("write", path)?;
         let carried = root.areas.take_in(&beside, folder, &root.unsynced)?;
-        let mut original = File::open(staged).cant("read", staged)?;
-        std::io::copy(&mut original, &mut copy).cant("write", path)?;
+        copy_content(&File::open(staged).cant("read", staged)?, &copy).cant("write", path)?;
         let acknowledged = Label::read(root.run_id, staged).ok().flatten().map_or(0, |label| label.acknowledged);
         Label { owner, acknowledged }.attach(root, &copy);
-        let metadata = original.metadata().cant("read", staged)?;
         if_settable(
             metadata
                 .modified()

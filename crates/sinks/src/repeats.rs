@@ -1,7 +1,8 @@
-//! Files that come to a `write_files` again with the same path, mode and bytes. They count as saved, and are passed over.
+//! Files and links that come to a `write_files` again with the same path, mode and content. They count as saved, and are passed over.
 //!
 //! A commit finds them when their paths prove to be taken, and journals which they are, for whoever publishes it.
 
+use crate::layout::content_of;
 use crate::manifest::{self, Place, Record};
 use crate::root::SinkRoot;
 use offshoot_graph::FileKind;
@@ -35,7 +36,7 @@ impl Repeats {
     }
 }
 
-/// For the path, mode and bytes of each plain file in a manifest, the first index that has them.
+/// For each path in a manifest, the index of its first file or link, and a hash of that one's mode and content.
 pub struct FirstFiles(Table);
 
 impl FirstFiles {
@@ -43,10 +44,12 @@ impl FirstFiles {
     pub fn read(root: &SinkRoot, manifest: &Staged, state: &SinkState) -> Self {
         let (mut firsts, mut end) = (Table::new(&root.folder.path), Place::default());
         let read = manifest::visit(manifest, &mut end, state.log.len, |index, record| {
-            if let Some(key) = key(&record)
-                && firsts.get(key)?.is_none()
+            let path = &record.header.path;
+            if let Some(content) = content(&firsts, &record)?
+                && firsts.get(index_key(path))?.is_none()
             {
-                firsts.insert(key, index);
+                firsts.insert(index_key(path), index);
+                firsts.insert(content_key(path), content);
             }
             Ok(true)
         });
@@ -54,11 +57,25 @@ impl FirstFiles {
     }
 
     pub fn is_repeated_by(&self, index: u64, record: &Record) -> Result<bool> {
-        Ok(key(record).map_or(Ok(None), |key| self.0.get(key))?.is_some_and(|first| first < index))
+        let path = &record.header.path;
+        let is_later = self.0.get(index_key(path))?.is_some_and(|first| first < index);
+        Ok(is_later && self.0.get(content_key(path))? == content(&self.0, record)?)
     }
 }
 
-fn key(Record { header, body }: &Record) -> Option<u64> {
-    (header.kind == FileKind::File && !header.lacks_content())
-        .then(|| key_of(&(&header.path, header.mode, body, &header.layout.holes)))
+fn index_key(path: &[u8]) -> u64 {
+    key_of(&("index", path))
+}
+
+fn content_key(path: &[u8]) -> u64 {
+    key_of(&("content", path))
+}
+
+/// A hard link with no body has that of the file which it names.
+fn content(firsts: &Table, record @ Record { header, .. }: &Record) -> Result<Option<u64>> {
+    match (header.kind, header.layout.same_as.as_ref().filter(|_| header.lacks_content())) {
+        (FileKind::Folder, _) => Ok(None),
+        (FileKind::File, Some(first)) => firsts.get(content_key(first)),
+        (kind, _) => Ok(Some(key_of(&(kind.name(), header.mode, content_of(record), &header.layout.holes)))),
+    }
 }

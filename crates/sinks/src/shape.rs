@@ -142,7 +142,7 @@ fn count_files(folder: &Path, trial: Trial) -> Option<u64> {
 /// Moves it into the shape if it was staged by itself, and else counts it in `in_shape`. False unless it is there as its
 /// record says.
 fn finish_file(layout: &Layout, trial: Trial, index: u64, record: &Record, in_shape: &AtomicU64) -> Result<bool> {
-    let Record { header, body } = record;
+    let Record { header, body, .. } = record;
     if header.kind == FileKind::Folder {
         return Ok(true);
     }

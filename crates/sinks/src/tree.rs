@@ -3,6 +3,7 @@
 
 use crate::batch::{Batch, staged_mode};
 use crate::layout::{LastFolder, Layout, body_in, is_staged};
+use crate::link_groups::LinkGroups;
 use crate::manifest::{self, Place, Record};
 use crate::placing::{LastPlace, has_content};
 use crate::repeats::{FirstFiles, Repeats};
@@ -55,6 +56,7 @@ pub struct Tree {
     batch_end: Place,
     shaping: Shaping,
     manifest: Staged,
+    groups: LinkGroups,
     /// The bodies of the records before this are known to be staged, or are acknowledged.
     verified: Place,
     /// The body of the record at `verified` is known to be wrong.
@@ -99,6 +101,7 @@ impl Tree {
         Self {
             layout,
             manifest,
+            groups: LinkGroups::default(),
             verified: Place::default(),
             is_next_wrong: false,
             bodies: BTreeMap::new(),
@@ -290,8 +293,10 @@ impl Tree {
                     .get_or_insert_with(|| FirstFiles::read(root, &self.manifest, to))
                     .is_repeated_by(index, &record)?
             {
+                self.layout.claim_names(root, &record.header)?;
                 return Repeats::of(root, to)?.note(root, index).map(|()| true);
             }
+            let record = self.groups.regroup(root, &self.manifest, (place_of(from), to.log), record)?;
             if let Some(spellings) = spellings.as_ref().filter(|_| record.header.kind != FileKind::Folder) {
                 spellings.add(&self.layout.dir, &record.header.path)?;
             }
@@ -463,13 +468,17 @@ impl Publisher for Tree {
         let checked = self.manifest.visit(root, |manifest| {
             shape::flatten(&self.layout.staging, manifest.file()?)?;
             manifest.assume(from.log)?;
+            if !manifest.holds(to.log)? {
+                return Ok(false);
+            }
             let check = |index, record| {
                 if !repeats.contains(root, index)? {
+                    let record = self.groups.regroup(root, manifest, (place_of(from), to.log), record)?;
                     self.layout.check_again(root, (index, reached), &record, &mut last, syncs)?;
                 }
                 Ok(true)
             };
-            Ok(manifest.holds(to.log)? && manifest::visit(manifest, &mut place_of(from), to.log.len, check)?)
+            manifest::visit(manifest, &mut place_of(from), to.log.len, check)
         })?;
         if checked == Some(true) { Ok(()) } else { not_staged(to, &self.layout.staging) }
     }
@@ -497,7 +506,9 @@ impl Publisher for Tree {
                 |records: &[_]| self.layout.publish_all(root, (records, reached), (&mut folders, &mark), syncs);
             let mut records = Vec::new();
             manifest::visit(manifest, &mut place_of(from), to.log.len, |index, record| {
-                records.extend((!repeats.contains(root, index)?).then_some((index, record)));
+                if !repeats.contains(root, index)? {
+                    records.push((index, self.groups.regroup(root, manifest, (place_of(from), to.log), record)?));
+                }
                 if records.len() == PREPARED_TOGETHER_MAX {
                     publish(&std::mem::take(&mut records))?;
                 }

@@ -2,11 +2,12 @@
 
 use super::paths;
 use crate::Entry;
-use crate::support::state::Added;
+use crate::support::state::{Added, HELD_BYTES_MAX};
 use crate::support::{Stage, Started, drive, is_lenient, quoted};
 use bytes::Bytes;
+use offshoot_filetree::Holders;
 use offshoot_graph::{EachItem, FileHeader, FileKind, Piece};
-use offshoot_treatment::{Cost, Fails, Fault, Output, Reads, Start, Takes};
+use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Start, Takes};
 
 pub const UNDER: Entry = Entry {
     signature: "under(files: Stream<File>, folder: String) -> Stream<File>",
@@ -49,21 +50,26 @@ pub const INSIDE: Entry = Entry {
         let depth = prefix.iter().filter(|&&byte| byte == b'/').count();
         let sought = Sought { prefix: prefix.clone(), is_optional: is_lenient(start, 1), is_found: None };
         let below = move |path: &Bytes| path.starts_with(&prefix).then(|| path.slice(prefix.len()..));
-        let change = move |file: &mut FileHeader| {
+        let change = move |file: &mut FileHeader, holders: &mut Holders| {
             let Some(path) = below(&file.path) else { return Ok(false) };
-            let first_name = file.layout.same_as.as_ref().map(&below);
-            if first_name == Some(None) && !std::mem::take(&mut file.layout.has_content) {
-                return Err(paths::refuse(
-                    &file.path,
-                    "is a hard link to a file outside the folder, and has no content",
-                ));
+            if let Some(first) = file.layout.same_as.take() {
+                let inner = below(&first);
+                if inner.is_none() && !file.layout.has_content {
+                    let why = "is a hard link to a file outside the folder, and has no content";
+                    return Err(paths::refuse(&file.path, why));
+                }
+                file.layout.same_as = inner.or_else(|| holders.get(&first, &[]).filter(|it| **it != path).cloned());
+                if file.layout.same_as.is_none() {
+                    (file.layout.has_content, file.notes.has_other_names) = (false, true);
+                    holders.note(&first, &[], &path);
+                }
             }
-            (file.path, file.layout.same_as) = (path, first_name.flatten());
+            file.path = path;
             file.layout.folder_modes.drain(..depth.min(file.layout.folder_modes.len()));
             file.notes.folder_times.drain(..depth.min(file.notes.folder_times.len()));
             Ok(true)
         };
-        drive(start, Relabel { change, is_kept: true, sought: Some(sought) })
+        drive(start, Relabel { change, is_kept: true, sought: Some(sought), holders: Holders::default() })
     },
 };
 
@@ -94,13 +100,16 @@ fn add_unknown<T>(known: &mut Vec<Option<T>>, count: usize) {
 
 /// `change` says whether the file is kept.
 fn relabel(start: &Start<'_>, change: impl Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static) -> Started {
-    drive(start, Relabel { change, is_kept: true, sought: None })
+    let change = move |file: &mut FileHeader, _: &mut Holders| change(file);
+    drive(start, Relabel { change, is_kept: true, sought: None, holders: Holders::default() })
 }
 
 struct Relabel<Change> {
     change: Change,
     is_kept: bool,
     sought: Option<Sought>,
+    /// For the files whose first names are outside that folder.
+    holders: Holders,
 }
 
 /// The folder of `inside`.
@@ -124,14 +133,14 @@ impl Sought {
     }
 }
 
-impl<Change: Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static> Stage for Relabel<Change> {
-    type State = (bool, Added<Option<bool>>);
+impl<Change: Fn(&mut FileHeader, &mut Holders) -> Result<bool, Fault> + Send + 'static> Stage for Relabel<Change> {
+    type State = (bool, Added<Option<bool>>, Added<Holders>);
 
     const TAKES_BODIES: bool = true;
 
     fn start_file(&mut self, mut header: FileHeader, out: &mut Output) -> Result<(), Fault> {
         self.sought.iter_mut().try_for_each(|sought| sought.look_at(&header))?;
-        self.is_kept = (self.change)(&mut header)?;
+        self.is_kept = (self.change)(&mut header, &mut self.holders)?;
         out.pieces.extend(self.is_kept.then(|| header.to_piece()));
         Ok(())
     }
@@ -164,12 +173,17 @@ impl<Change: Fn(&mut FileHeader) -> Result<bool, Fault> + Send + 'static> Stage 
         }
     }
 
-    fn save(&self) -> Option<Self::State> {
-        Some((self.is_kept, Added(self.sought.as_ref().and_then(|sought| sought.is_found))))
+    fn memory(&self, _input_bytes: usize) -> Memory {
+        Memory::held(self.holders.bytes())
     }
 
-    fn restore(&mut self, (is_kept, Added(is_found)): Self::State) {
-        self.is_kept = is_kept;
+    fn save(&self) -> Option<Self::State> {
+        let is_found = self.sought.as_ref().and_then(|sought| sought.is_found);
+        (self.holders.bytes() <= HELD_BYTES_MAX).then(|| (self.is_kept, Added(is_found), Added(self.holders.clone())))
+    }
+
+    fn restore(&mut self, (is_kept, Added(is_found), Added(holders)): Self::State) {
+        (self.is_kept, self.holders) = (is_kept, holders);
         self.sought.iter_mut().for_each(|sought| sought.is_found = is_found);
     }
 }

@@ -36,7 +36,7 @@ fn read(path: &Path) -> io::Result<String> {
     io::read_to_string(File::open(path)?.take(SOURCE_BYTES_MAX as u64 + 1))
 }
 
-/// A full disk or a crash leaves the old text whole.
+/// A full disk or a crash leaves a whole text.
 fn replace(path: &Path, text: &str) -> io::Result<()> {
     let path = fs::canonicalize(path)?;
     let mut fresh = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
@@ -44,5 +44,17 @@ fn replace(path: &Path, text: &str) -> io::Result<()> {
     let old = fs::metadata(&path)?;
     offshoot_os::pass_access_on(&path, &old, fresh.path(), offshoot_os::file_mode(&old))?;
     fresh.as_file().sync_data()?;
-    Ok(fresh.persist(&path).map(drop)?)
+    let new = fresh.as_file().metadata()?;
+    if offshoot_os::have_one_owner(&old, &new) && offshoot_os::have_one_group(&old, &new) {
+        return Ok(fresh.persist(&path).map(drop)?);
+    }
+    // This user can make no file with the same rights. The fresh one stands by until the old one is whole again.
+    let file = File::options().write(true).open(&path)?;
+    let (start, growth) = text.as_bytes().split_at(text.len().min(old.len() as usize));
+    offshoot_os::write_at(&file, old.len(), growth).inspect_err(|_| _ = file.set_len(old.len()))?;
+    let written = offshoot_os::write_at(&file, 0, start).and_then(|()| file.set_len(text.len() as u64));
+    written.and_then(|()| file.sync_data()).map_err(|error| {
+        fresh.disable_cleanup(true);
+        io::Error::new(error.kind(), format!("{error}. Its whole text is in `{}`", fresh.path().display()))
+    })
 }

@@ -7,8 +7,9 @@ use super::Attempt;
 use super::attaching::Courier;
 use bytes::Bytes;
 use offshoot_graph::{AttachedFile, OnFailure};
-use offshoot_os::time_of_last_change;
+use offshoot_os::{file_identity, name_count, time_of_last_change};
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 use std::fs::{self, Metadata};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -84,7 +85,8 @@ impl Attempt {
         let (mut surroundings, deadline) = (self.surroundings(step), Instant::now() + TIME_MAX);
         let (began, exposed) = (self.began.get().copied(), self.exposed.get().copied());
         let send = move |courier: Courier| {
-            let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, entries: 0, gaps: Vec::new() };
+            let (first_names, gaps) = Default::default();
+let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, entries: 0, first_names, gaps };
             packer.pack(&courier).unwrap_or_else(|error| packer.note_gap(format!("saving them broke off: {error}")));
             surroundings.gaps = packer.gaps;
             let mut output = courier.begin(AttachedFile::Surroundings);
@@ -117,6 +119,8 @@ struct Packer {
     deadline: Instant,
     room: u64,
     entries: usize,
+    /// Of the files that have several.
+    first_names: HashMap<(u64, u64, u64, i64), PathBuf>,
     gaps: Vec<String>,
 }
 
@@ -146,6 +150,26 @@ impl<W: Write> Write for Until<W> {
 
 fn has_changed_since(time: Option<SystemTime>, metadata: &Metadata) -> bool {
     time.is_some_and(|time| time_of_last_change(metadata).is_none_or(|changed| changed > time))
+}
+
+/// Some mounts give one inode number to several files.
+fn version_of(file: &Metadata) -> (u64, u64, u64, i64) {
+    let identity = file_identity(file);
+    (identity.device, identity.inode, identity.size, identity.modified_ns)
+}
+
+fn append_link(
+    archive: &mut tar::Builder<impl Write>,
+    metadata: &Metadata,
+    kind: tar::EntryType,
+    name: &Path,
+    target: &Path,
+) -> io::Result<()> {
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(metadata);
+    header.set_entry_type(kind);
+    header.set_size(0);
+    archive.append_link(&mut header, name, target)
 }
 
 impl Packer {
@@ -190,6 +214,11 @@ impl Packer {
                 continue;
             } else if has_changed_since(self.exposed, &metadata) {
                 self.note_gap("what has changed since a step was given a secret isn't saved");
+            } else if let Some(first) = self.first_names.get(&version_of(&metadata)) {
+                append_link(archive, &metadata, tar::EntryType::Link, &name, first)?;
+            } else if let Some(place) = metadata.is_symlink().then(|| self.place_of_target(&entry.path())).flatten() {
+                let target = offshoot_filetree::way_between(&name, &place);
+                append_link(archive, &metadata, tar::EntryType::Symlink, &name, &target)?;
             } else if metadata.len() > self.room {
                 self.note_gap(format!("only {} MiB are saved", BYTES_MAX >> 20));
             } else if metadata.is_file() && fs::File::open(entry.path()).is_err() {
@@ -197,9 +226,20 @@ impl Packer {
             } else {
                 self.room -= metadata.len();
                 archive.append_path_with_name(entry.path(), &name)?;
+                if metadata.is_file() && name_count(&metadata) > 1 {
+                    self.first_names.insert(version_of(&metadata), name);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Where a link leads among the attempt's folders, if it does so by an absolute path. The copy is elsewhere.
+    fn place_of_target(&self, link: &Path) -> Option<PathBuf> {
+        let target = link.read_link().ok()?;
+        let roots = [self.root.clone(), self.root.canonicalize().ok()?, crate::container::ATTEMPT_FOLDER.into()];
+        let place = roots.iter().find_map(|root| target.strip_prefix(root).ok())?;
+        (target.is_absolute() && FOLDERS.iter().any(|folder| place.starts_with(folder))).then(|| place.into())
     }
 
     fn note_gap(&mut self, why: impl Into<String>) {

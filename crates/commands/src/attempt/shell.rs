@@ -4,6 +4,9 @@ use super::launch::inherited;
 use super::remains::{FOLDERS, Surroundings};
 use crate::container::{ATTEMPT_FOLDER, Container, WORK_FOLDER};
 use crate::resources::Resources;
+use bytes::Bytes;
+use offshoot_filetree::TreeWriter;
+use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::os_string_from_bytes;
 use offshoot_os::supervise::run_inside;
 use std::ffi::OsString;
@@ -16,24 +19,33 @@ use std::time::Duration;
 /// Lays an attempt's folders out in `root`. If the archive breaks off, only its whole files are there.
 pub fn unpack_folders(archive: impl Read, root: &Path) -> io::Result<()> {
     FOLDERS.iter().try_for_each(|folder| offshoot_os::create_private_dir(&root.join(folder)))?;
+    let mut writer = TreeWriter::new(root);
     for entry in tar::Archive::new(zstd::Decoder::new(archive)?).entries()? {
         let mut entry = entry?;
-        let path = root.join(entry.path()?);
-        offshoot_filetree::check_relative(entry.path_bytes().strip_suffix(b"/").unwrap_or(&entry.path_bytes()))
-            .map_err(io::Error::other)?;
-        if entry.header().entry_type().is_dir() {
-            // It may be read-only, and its files are yet to come.
-            if entry.unpack_in(root)? && !path.is_symlink() {
-                std::fs::set_permissions(path, root.metadata()?.permissions())?;
-            }
-        } else if let Err(error) = entry.unpack_in(root) {
-            if path.parent().and_then(|it| it.canonicalize().ok()).is_some_and(|it| it.starts_with(root)) {
-                _ = std::fs::remove_file(path);
-            }
-            return Err(error);
+        // The archive is small.
+        let (header, mut body) = (header_of(&entry)?, Vec::new());
+        if entry.read_to_end(&mut body)? as u64 != entry.size() {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, format!("{} is cut off", header.shown_path())));
         }
+        let body = (!body.is_empty()).then(|| Piece::Data(body.into()));
+        [Some(header.to_piece()), body, Some(Piece::FileEnd)].iter().flatten().try_for_each(|it| writer.piece(it))?;
     }
-    Ok(())
+    writer.finish()
+}
+
+fn header_of(entry: &tar::Entry<impl Read>) -> io::Result<FileHeader> {
+    const SECOND_NS: i64 = 1_000_000_000;
+    let (path, mode) = (entry.path_bytes(), entry.header().mode()? & offshoot_graph::file::MODE_BITS);
+    let path = Bytes::copy_from_slice(path.strip_suffix(b"/").unwrap_or(&path));
+    let (kind, target) = (entry.header().entry_type(), entry.link_name_bytes().map(|it| Bytes::copy_from_slice(&it)));
+    let mut header = match kind {
+        tar::EntryType::Directory => FileHeader::new(path, FileKind::Folder, mode),
+        tar::EntryType::Symlink => FileHeader::link(path, target.clone().unwrap_or_default()),
+        _ => FileHeader::new(path, FileKind::File, mode),
+    };
+    header.layout.same_as = target.filter(|_| kind.is_hard_link());
+    header.notes.time = entry.header().mtime().ok().and_then(|seconds| seconds.cast_signed().checked_mul(SECOND_NS));
+    Ok(header)
 }
 
 impl Surroundings {

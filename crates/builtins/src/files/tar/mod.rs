@@ -12,6 +12,7 @@ use crate::support::{Limit, Pile, Stage, drive, room};
 use bare_links::BareLinks;
 use bytes::Bytes;
 use clashes::Clashes;
+use offshoot_filetree::{Holders, group_of};
 use offshoot_graph::{FileHeader, FileKind, FileTime, Value};
 use offshoot_treatment::{Cost, Fails, Fault, Memory, Output, Reads, Takes};
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ pub const TAR: Entry = Entry {
     start: |start| {
         let (keeps_times, scratch) = (start.args.first() == Some(&Value::Bool(true)), start.scratch.into());
         let (limit, state) = (Limit::of(start), State::default());
-        let (more, clashes, compared) = Default::default();
+        let (more, holders, clashes, compared) = Default::default();
         let remembers = start.args.get(1) != Some(&Value::Int(0));
         drive(
             start,
@@ -49,6 +50,7 @@ pub const TAR: Entry = Entry {
                 limit,
                 state,
                 more,
+                holders,
                 remembers,
                 clashes,
                 compared,
@@ -65,6 +67,7 @@ struct Tar {
     limit: Limit,
     state: State,
     more: More,
+    holders: Holders,
     /// Whether it remembers every path, as it must unless the compiler knows them to be of one listing.
     remembers: bool,
     clashes: Clashes,
@@ -158,6 +161,24 @@ impl Tar {
         head
     }
 
+    /// The packed name that this file is a hard link to. If there is none, its group's later names are linked to this one.
+    fn holder_of(&mut self, file: &FileHeader, content: Hash) -> Option<Bytes> {
+        let (group, linked) = (group_of(file), &mut self.more.linked);
+        let is_packed = |name: &&Bytes| linked.get(&short(blake3::hash(name))) == Some(&content);
+        let holder = self.holders.get(group, &content).into_iter().chain([group]).find(is_packed).cloned();
+        if holder.is_none() && linked.len() < LINKED_FILES_MAX {
+            linked.insert(short(blake3::hash(&file.path)), content);
+            if *group != file.path {
+                self.holders.note(group, &content, &file.path);
+            }
+        }
+        holder
+    }
+
+    fn linked_bytes(&self) -> usize {
+        self.holders.bytes().saturating_add(self.more.linked.len() * LINKED_FILE_BYTES)
+    }
+
     fn send_held(&mut self, Held { mut file, mut body, content }: Held) -> Result<(), Fault> {
         if file.has_target_as_body() {
             if body.len() > PATH_BYTES_MAX {
@@ -165,18 +186,7 @@ impl Tar {
             }
             file.layout.target = body.take_all()?.into();
         }
-        let content = content.map(|hasher| short(hasher.finalize()));
-        let is_packed = |first: &Bytes| {
-            let first = short(blake3::hash(first));
-            content.is_some_and(|it| self.more.linked.get(&first) == Some(&it))
-        };
-        let same_as = file.layout.same_as.clone().filter(is_packed);
-        if let (Some(content), None) = (content, &same_as) {
-            let path = short(blake3::hash(&file.path));
-            if file.layout.same_as.is_none() && self.more.linked.len() < LINKED_FILES_MAX {
-                self.more.linked.insert(path, content);
-            }
-        }
+        let same_as = content.and_then(|content| self.holder_of(&file, short(content.finalize())));
         let body = if same_as.is_some() { Pile::default() } else { body };
         let head = self.head(&file, same_as.as_deref(), body.len() as u64);
         self.send(head, body);
@@ -185,7 +195,7 @@ impl Tar {
 }
 
 impl Stage for Tar {
-    type State = (Added<State>, Added<(More, BTreeMap<u64, u64>)>, Added<Clashes>);
+    type State = (Added<State>, Added<(More, BTreeMap<u64, u64>)>, Added<Clashes>, Added<Holders>);
 
     const TAKES_BODIES: bool = true;
 
@@ -270,7 +280,7 @@ impl Stage for Tar {
     fn memory(&self, input_bytes: usize) -> Memory {
         let held = self.held.iter().map(|held| held.body.memory(input_bytes));
         let links = Memory::held(
-            self.clashes.bytes() + self.state.bare_links.bytes() + self.more.linked.len() * LINKED_FILE_BYTES,
+            self.clashes.bytes() + self.state.bare_links.bytes() + self.linked_bytes(),
         );
         held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(links, |all, one| all + one)
     }
@@ -282,15 +292,15 @@ impl Stage for Tar {
 
     fn save(&self) -> Option<Self::State> {
         let is_small = self.state.bare_links.fits_in_a_state()
-            && self.more.linked.len() * LINKED_FILE_BYTES <= HELD_BYTES_MAX
+            && self.linked_bytes() <= HELD_BYTES_MAX
             && self.clashes.bytes() <= HELD_BYTES_MAX;
         let more = || (self.more.clone(), self.state.bare_links.archives.clone());
         (self.held.is_none() && self.compared.is_none() && is_small)
-            .then(|| (Added(self.state.clone()), Added(more()), Added(self.clashes.clone())))
+            .then(|| (Added(self.state.clone()), Added(more()), Added(self.clashes.clone()), Added(self.holders.clone())))
     }
 
-    fn restore(&mut self, (Added(state), Added((more, archives)), Added(clashes)): Self::State) {
-        (self.state, self.more, self.clashes) = (state, more, clashes);
+    fn restore(&mut self, (Added(state), Added((more, archives)), Added(clashes), Added(holders)): Self::State) {
+        (self.state, self.more, self.clashes, self.holders) = (state, more, clashes, holders);
         self.state.bare_links.archives = archives;
     }
 }
