@@ -15,4 +15,4 @@ also never dropped what `retain` had removed.
   files that `retain` will remove have packs of their own.
 - A compaction writes a backup of up to 8,192 items and extents anew, in place of its history. A larger one's history still goes to
   the ledger, since writing it all at each compaction would cost more than it saves.
-- A download still lists all files in the service's memory.
+- A download's list is on the disk too ([rule-trees](rule-trees.md)).

@@ -68,6 +68,7 @@ _CHANGED_AFTER = {
         "`checkpoint`": [r"\bcheckpoint(_files)?:"],
     },
     "bf8c07d9": {
+        "`tar` or `inside`": [r"\b(tar|inside)\("],
         "`OFFSHOOT_STEP_ID` beside `each`": ["OFFSHOOT_STEP_ID", r"\beach\("],
         "a script with a pipeline, a job or a substitution": [
             _IN_SCRIPT + r"((?<!\|)\|(?!\|)|(?<![&<>])&(?![&>])|[<>]\(|\b(coproc|setsid|wait)\b|`|\$\((?!\())"

@@ -1,9 +1,8 @@
 # repeated-link-ends-run
 
-Status: open
+Status: fixed
 Class: C
 Group: 21
-Summary: `write_files` may be given a file again with the same bytes. But if that file has a second name, or is a symbolic link, the run fails with "writes ... twice", and can't be resumed. A bucket takes the same hard links.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** other promise (a needless failure that `resume` refuses)
@@ -12,5 +11,5 @@ Summary: `write_files` may be given a file again with the same bytes. But if tha
 - **Showed:** 2 of 2
 - **In 0.4.0:** it refused every repeat
 - **Cause:** `sinks/src/repeats.rs:61` has a key only for plain files with a body, and a kept hard link has none. A bucket takes the same hard links (by reading)
-- **Fix to try:** Key a link by its path and target, and a hard link by its path and first name
-- **Test.** `checks/open-bugs/tests/repeated-link-ends-run`.
+- **Fix.** A repeat is known by its path, mode and content. That of a symbolic link is its target, and that of a hard link is the content of the file that it names.
+- **Test.** `checks/cases/repeated-link-ends-run`.

@@ -1,9 +1,8 @@
 # sorted-hard-links-become-copies
 
-Status: open
+Status: fixed
 Class: A
 Group: 21
-Summary: Hard links that a `sort_by` puts before their first name, or whose first name a `filter` drops, are saved and packed as separate copies, though they stay together. Exit 0.
 
 - **Found by** a model.
 - **How it showed.** Hard links that a `sort_by` puts before their first name, or whose first name a `filter` drops, are
@@ -12,7 +11,5 @@ Summary: Hard links that a `sort_by` puts before their first name, or whose firs
   (crates/builtins/src/files/tar/mod.rs:134) links only to that path, and doesn't note a link that it has packed as a copy.
   `write_files` and a command's folder act alike.
 - **Elsewhere.** not looked for beyond those three.
-- **Tried.** Nothing yet.
-- **A fix to try.** key on `same_as`, or else the file's own path, together with the content. Let the first of a group that
-  comes hold the content.
-- **Test.** `checks/open-bugs/tests/sorted-hard-links-become-copies`, which is expected to fail.
+- **Fix.** The names of a file are a group, and whichever comes first holds the content ([rule-trees](../rule-trees.md)). `inside` had the same fault when the first name was outside its folder. A stored run of 0.5.0 that uses `tar` or `inside` is refused.
+- **Test.** `checks/cases/sorted-hard-links-become-copies`.

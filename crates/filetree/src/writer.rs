@@ -3,7 +3,9 @@
 use crate::clashes::{Fingerprint, ItemClashes, Spellings};
 use crate::confine::{check_link_target, real_place};
 use crate::unpacked::Unpacked;
-use crate::{Folders, Holders, about, check_relative, copy_content, group_of, if_settable, refusal, shown, write_sparse};
+use crate::{
+    Folders, Holders, about, check_relative, copy_content, group_of, if_settable, refusal, shown, write_sparse,
+};
 use offshoot_graph::{FileHeader, FileKind, Piece};
 use offshoot_os::{file_identity, path_from_bytes, set_file_mode, set_modified, symlink};
 use std::fs::{self, File};
@@ -38,7 +40,7 @@ impl TreeWriter {
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         let (dir, (spellings, clashes, unpacked, holders)) = (dir.into(), Default::default());
         let folders = Folders::new(dir.clone(), |mode, _, _| mode);
-Self { folders, dir, spellings, clashes, unpacked, holders, current: None }
+        Self { folders, dir, spellings, clashes, unpacked, holders, current: None }
     }
 
     pub fn piece(&mut self, piece: &Piece) -> io::Result<()> {

@@ -165,6 +165,8 @@ const CHANGES: &[Change] = &[
         what: "`OFFSHOOT_STEP_ID` beside `each`",
         is_used: |run| run.mentions(&["OFFSHOOT_STEP_ID"]) && run.has_op(is_each),
     },
+    // They keep hard links whose first name comes late or not at all.
+    Change { since: V0_6, what: "`tar` or `inside`", is_used: |run| run.calls(&["tar", "inside"]) },
 ];
 
 /// Whether some hand-off may be one that the compiler has made of four or more `let`s.

@@ -3,12 +3,12 @@
 
 use crate::splitting::{self, Part};
 use bytes::Bytes;
-use offshoot_filetree::{OneLineAttributes, refuse_pax_sparse, take_attribute};
-use offshoot_graph::FileTime;
-use offshoot_os::{file_identity, file_mode, name_count, path_bytes};
-use offshoot_storage::{BackedUpOutputs, Content, Remark};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::io::{self, BufWriter, Read, Write};
+use offshoot_filetree::{OneLineAttributes, map_holes, refuse_pax_sparse, take_attribute};
+use offshoot_graph::{FileTime, Hole};
+use offshoot_os::{file_identity, file_mode, may_have_holes, name_count, next_data, path_bytes};
+use offshoot_storage::Remark;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io::{self, BufWriter, Read, Seek, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -55,15 +55,13 @@ const KNOWN_ATTRIBUTES: [&str; 17] = [
     "SCHILY.ino",
     "SCHILY.nlink",
 ];
-const SECOND_NS: FileTime = 1_000_000_000;
+pub(crate) const SECOND_NS: FileTime = 1_000_000_000;
+const BLOCK_BYTES: u64 = 512;
 const GLOBAL_HEADER_BYTES_MAX: u64 = 1 << 20;
 /// That of a folder in a tree which holds nothing but the way to other outputs.
 pub(crate) const WAY_COMMENT: &[u8] = b"offshoot: way";
 
-/// By the names of their entries.
-type Comments = HashMap<PathBuf, &'static [u8]>;
-
-/// The files of an archive, by their names in it.
+/// The files of an upload, by their names in it.
 #[derive(Default)]
 pub struct Packing {
     pub(crate) files: BTreeMap<PathBuf, PathBuf>,
@@ -79,22 +77,12 @@ pub struct Packing {
     pub(crate) given: Vec<(PathBuf, PathBuf)>,
     /// The absolute paths of those, both real and as they were spelt.
     pub(crate) absolute: BTreeSet<PathBuf>,
-    /// They come in place of `files`.
-    pub(crate) backed_up: Option<BackedUpOutputs>,
     pub bytes: u64,
-    /// The names of a run's outputs, each with whether it spares a file that holds anything.
-    pub(crate) tops: HashMap<PathBuf, bool>,
-    /// Whether those have comments that say so, and a folder with no name is an entry too, as `.`.
-    pub(crate) lists_top: bool,
     /// It is given the archive too.
     pub(crate) witness: Option<SyncSender<Bytes>>,
 }
 
 impl Packing {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.backed_up.as_ref().is_none_or(|outputs| outputs.items.is_empty())
-    }
-
     /// Adds a file, or a folder with all in it that `is_wanted`. Links are not followed.
     pub(crate) fn add(&mut self, source: &Path, name: PathBuf, is_wanted: &dyn Fn(&Path) -> bool) -> io::Result<()> {
         let file = source.symlink_metadata().map_err(about(source))?;
@@ -121,16 +109,9 @@ impl Packing {
         Ok(())
     }
 
-    /// Packs on a thread of its own, which keeps `permit` until it ends. An archive that isn't whole ends in an error.
+    /// As [`pack_in_parts`].
     pub(crate) fn into_parts(self, permit: impl Send + 'static) -> io::Result<mpsc::Receiver<io::Result<Bytes>>> {
-        let ((sender, parts), runtime) = (mpsc::channel(1), Handle::current());
-        let last = sender.clone();
-        thread::Builder::new().name("packing".into()).spawn(move || {
-            let packed = self.write(BufWriter::with_capacity(PART_BYTES, Parts { sender, runtime }));
-            drop(permit);
-            _ = packed.map_err(|error| last.blocking_send(Err(error)));
-        })?;
-        Ok(parts)
+        pack_in_parts(permit, move |out| self.write(out))
     }
 
     /// The same for an archive that is [split](splitting).
@@ -145,11 +126,7 @@ impl Packing {
 
     fn write(mut self, out: impl Write) -> io::Result<()> {
         let out = Witnessed { out, witness: self.witness.take() };
-        let mut archive = tar::Builder::new(Severable(Some(out)));
-        archive.follow_symlinks(false);
-        // The library ends an archive that is dropped, which would make this one look whole.
-        self.append_to(&mut archive).inspect_err(|_| archive.get_mut().0 = None)?;
-        archive.into_inner()?.flush()
+        pack(out, |archive| self.append_to(archive))
     }
 
     fn append_to(mut self, archive: &mut tar::Builder<impl Write>) -> io::Result<()> {
@@ -157,13 +134,12 @@ impl Packing {
             self.files.entry(name).or_insert(source);
         }
         self.absolute.iter().try_for_each(|path| append_given(archive, path).map_err(about(path)))?;
-        let (mut first_names, comments) = (HashMap::new(), self.comments());
-        for (name, source) in self.files.iter().filter(|(name, _)| self.lists_top || !name.as_os_str().is_empty()) {
-            let file = source.symlink_metadata().map_err(about(source))?;
+        let mut first_names = HashMap::new();
+        for (name, source) in self.files.iter().filter(|(name, _)| !name.as_os_str().is_empty()) {
+            let (name, file) = (name.as_path(), source.symlink_metadata().map_err(about(source))?);
             let remark = self.remark_on(name, source, &file);
             let remark = REMARKS.iter().find(|(it, _)| Some(*it) == remark).map(|(_, comment)| comment);
-            append_attributes(archive, comments.get(name).or(remark), file_identity(&file).modified_ns)?;
-            let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
+            append_attributes(archive, remark, file_identity(&file).modified_ns)?;
             let (identity, is_shared) = (version_of(&file), file.is_file() && name_count(&file) > 1);
             let first = if is_shared { *first_names.entry(identity).or_insert(name) } else { name };
             let appended = if file.is_symlink() {
@@ -172,15 +148,11 @@ impl Packing {
             } else if first != name {
                 append_link(archive, header_of(&file), tar::EntryType::Link, name, first)
             } else {
-                append_own(archive, &file, source, name)
+                open_own(source, &file).and_then(|opened| append_own(archive, &file, name, opened))
             };
-            appended.map_err(about(source))?;
-            // The library copies to the file's end, whatever size it has put in the header.
-            if file.is_file() && version_of(&source.symlink_metadata().map_err(about(source))?) != identity {
-                return Err(about(source)(io::Error::other("it changed while it was read")));
-            }
+            appended.and_then(|()| check_unchanged(&file, &source.symlink_metadata()?)).map_err(about(source))?;
         }
-        self.backed_up.map_or(Ok(()), |outputs| append_backed_up(archive, outputs, &comments, self.lists_top))
+        Ok(())
     }
 
     fn remark_on(&self, name: &Path, source: &Path, file: &fs::Metadata) -> Option<Remark> {
@@ -194,33 +166,31 @@ impl Packing {
             Err(error) => offshoot_filetree::leads_nowhere(&error).then_some(Remark::Dangling),
         }
     }
+}
 
-    fn comments(&self) -> Comments {
-        let mut comments = Comments::new();
-        if !self.lists_top {
-            return comments;
-        }
-        let is_top = |name: &Path| self.tops.contains_key(name);
-        let backed_up = self.backed_up.iter().flat_map(|outputs| &outputs.items);
-        let on_disk = self.files.iter().filter(|(name, _)| is_top(name)).map(|(name, source)| (name, source.is_file()));
-        let in_backup = backed_up.clone().map(|(name, item, _)| (name, matches!(item.content, Content::File(_))));
-        let mut ways = HashSet::new();
-        for (name, is_file) in on_disk.chain(in_backup.filter(|(name, _)| is_top(name))) {
-            let is_in_tree = name.ancestors().skip(1).any(is_top);
-            if is_in_tree {
-                ways.extend(name.ancestors().skip(1).take_while(|above| !is_top(above)));
-            }
-            if is_file || is_in_tree {
-                comments.insert(name.clone(), if self.tops[name] { SPARING_COMMENT } else { OUTPUT_COMMENT });
-            }
-        }
-        comments.extend(ways.iter().map(|way| (way.into(), WAY_COMMENT)));
-        let names = self.files.keys().chain(backed_up.map(|(name, ..)| name));
-        for of_tree in names.filter(|name| !ways.contains(name.as_path())) {
-            of_tree.ancestors().take_while(|above| !is_top(above)).for_each(|above| _ = comments.remove(above));
-        }
-        comments
-    }
+/// Packs on a thread of its own, which keeps `permit` until it ends. An archive that isn't whole ends in an error.
+pub(crate) fn pack_in_parts(
+    permit: impl Send + 'static,
+    write: impl FnOnce(BufWriter<Parts>) -> io::Result<()> + Send + 'static,
+) -> io::Result<mpsc::Receiver<io::Result<Bytes>>> {
+    let ((sender, parts), runtime) = (mpsc::channel(1), Handle::current());
+    let last = sender.clone();
+    thread::Builder::new().name("packing".into()).spawn(move || {
+        let packed = write(BufWriter::with_capacity(PART_BYTES, Parts { sender, runtime }));
+        drop(permit);
+        _ = packed.map_err(|error| last.blocking_send(Err(error)));
+    })?;
+    Ok(parts)
+}
+
+pub(crate) fn pack<W: Write>(
+    out: W,
+    append: impl FnOnce(&mut tar::Builder<Severable<W>>) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut archive = tar::Builder::new(Severable(Some(out)));
+    // The library ends an archive that is dropped, which would make this one look whole.
+    append(&mut archive).inspect_err(|_| archive.get_mut().0 = None)?;
+    archive.into_inner()?.flush()
 }
 
 pub(crate) fn check_one_source(name: &Path, source: &Path, other: &Path) -> io::Result<()> {
@@ -247,7 +217,7 @@ impl<W: Write> Write for Witnessed<W> {
 }
 
 /// Takes nothing more once its writer is gone.
-struct Severable<W>(Option<W>);
+pub(crate) struct Severable<W>(Option<W>);
 
 impl<W: Write> Write for Severable<W> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
@@ -259,44 +229,8 @@ impl<W: Write> Write for Severable<W> {
     }
 }
 
-fn append_backed_up(
-    archive: &mut tar::Builder<impl Write>,
-    outputs: BackedUpOutputs,
-    comments: &Comments,
-    lists_top: bool,
-) -> io::Result<()> {
-    let parts = outputs.bodies.read(0..u64::MAX).map(|bytes| bytes.map_err(io::Error::other));
-    let (mut bodies, mut first_names) =
-        (Joined { parts, current: Bytes::new(), may_end: Default::default() }, HashMap::new());
-    for (name, item, len) in outputs.items.iter().filter(|(name, ..)| lists_top || !name.as_os_str().is_empty()) {
-        let name = if name.as_os_str().is_empty() { Path::new(".") } else { name };
-        append_attributes(archive, comments.get(name), item.modified_ns)?;
-        let mut header = tar::Header::new_gnu();
-        header.set_mode(item.mode);
-        header.set_mtime(item.modified_ns.div_euclid(SECOND_NS).cast_unsigned());
-        header.set_uid(0);
-        header.set_gid(0);
-        header.set_size(*len);
-        match &item.content {
-            Content::Folder => {
-                header.set_entry_type(tar::EntryType::Directory);
-                archive.append_data(&mut header, name, io::empty())
-            }
-            Content::Link(target) => {
-                append_link(archive, header, tar::EntryType::Symlink, name, &offshoot_os::path_from_bytes(target))
-            }
-            Content::File(file) => match *first_names.entry(file).or_insert(name) {
-                first if first == name => archive.append_data(&mut header, name, (&mut bodies).take(*len)),
-                first => append_link(archive, header, tar::EntryType::Link, name, first),
-            },
-        }
-        .map_err(about(name))?;
-    }
-    Ok(())
-}
-
 /// A header has only whole seconds, which don't tell `make` whether a source is newer than its product.
-fn append_attributes(
+pub(crate) fn append_attributes(
     archive: &mut tar::Builder<impl Write>,
     comment: Option<&&[u8]>,
     time: FileTime,
@@ -334,40 +268,89 @@ pub(crate) fn comment_of(entry: &mut tar::Entry<impl Read>) -> io::Result<Vec<u8
     Ok(extensions.find(|it| it.key_bytes() == b"comment").map_or(Vec::new(), |it| it.value_bytes().into()))
 }
 
-fn header_of(file: &fs::Metadata) -> tar::Header {
+pub(crate) fn header_of(file: &fs::Metadata) -> tar::Header {
     let mut header = tar::Header::new_gnu();
     header.set_metadata(file);
     header
 }
 
 /// Some mounts give one inode number to several files.
-fn version_of(file: &fs::Metadata) -> (u64, u64, u64, i64) {
+pub(crate) fn version_of(file: &fs::Metadata) -> (u64, u64, u64, i64) {
     let identity = file_identity(file);
     (identity.device, identity.inode, identity.size, identity.modified_ns)
 }
 
-/// An ACL doesn't travel, so the mode must shut out whoever that does.
-fn append_own(
+pub(crate) fn check_unchanged(before: &fs::Metadata, after: &fs::Metadata) -> io::Result<()> {
+    if before.is_file() && version_of(before) != version_of(after) { Err(changed()) } else { Ok(()) }
+}
+
+fn changed() -> io::Error {
+    io::Error::other("it changed while it was read")
+}
+
+/// Gives a file or a folder's mode, and a file's content. An ACL doesn't travel, so the mode must shut out whoever that does.
+pub(crate) fn open_own(source: &Path, file: &fs::Metadata) -> io::Result<(u32, Option<fs::File>)> {
+    let content = (!file.is_dir()).then(|| offshoot_os::open_plain(source)).transpose()?;
+    Ok((offshoot_os::mode_without_acl(source, file_mode(file))?, content))
+}
+
+pub(crate) fn append_own(
     archive: &mut tar::Builder<impl Write>,
     file: &fs::Metadata,
-    source: &Path,
     name: &Path,
+    (mode, content): (u32, Option<fs::File>),
 ) -> io::Result<()> {
-    let mode = offshoot_os::mode_without_acl(source, file_mode(file))?;
-    if mode == file_mode(file) {
-        return archive.append_path_with_name(source, name);
+    let mut header = header_of(file);
+    if mode != file_mode(file) {
+        header.set_mode(mode);
     }
-    let mut header = tar::Header::new_gnu();
-    header.set_metadata(file);
-    header.set_mode(mode);
-    match file.is_dir() {
-        true => archive.append_data(&mut header, name, io::empty()),
-        false => archive.append_data(&mut header, name, fs::File::open(source)?),
+    let Some(mut content) = content else { return archive.append_data(&mut header, name, io::empty()) };
+    let (length, mut holes, mut offset) = (file.len(), Vec::new(), 0);
+    if may_have_holes(file) {
+        while offset < length {
+            let data = next_data(&content, offset, length);
+            let start = offset.next_multiple_of(BLOCK_BYTES);
+            let end = if data.is_empty() { length } else { data.start - data.start % BLOCK_BYTES };
+            holes.extend((start < end).then(|| Hole { offset: start, length: end - start }));
+            offset = if data.is_empty() { length } else { data.end };
+        }
+        content.rewind()?;
     }
+    let skip = |content: &mut fs::File, length: u64| content.seek_relative(length.cast_signed());
+    append_file(archive, header, name, (length, &holes), &mut content, skip)
+}
+
+/// `skip` passes over a hole of the `content`.
+pub(crate) fn append_file<R: Read>(
+    archive: &mut tar::Builder<impl Write>,
+    mut header: tar::Header,
+    name: &Path,
+    (length, holes): (u64, &[Hole]),
+    content: &mut R,
+    skip: impl Fn(&mut R, u64) -> io::Result<()>,
+) -> io::Result<()> {
+    let (body_bytes, mut map) = (length - holes.iter().map(|hole| hole.length).sum::<u64>(), Vec::new());
+    header.set_size(body_bytes);
+    if !holes.is_empty() {
+        header.set_entry_type(tar::EntryType::GNUSparse);
+        map = map_holes(&mut header, holes, body_bytes);
+    }
+    archive.append_data(&mut header, name, &map[..])?;
+    let (out, mut at) = (archive.get_mut(), 0);
+    for hole in holes.iter().chain([&Hole { offset: length, length: 0 }]) {
+        if io::copy(&mut content.by_ref().take(hole.offset - at), out)? < hole.offset - at {
+            return Err(changed());
+        }
+        if hole.length > 0 {
+            skip(content, hole.length)?;
+        }
+        at = hole.offset + hole.length;
+    }
+    out.write_all(&[0; BLOCK_BYTES as usize][..(body_bytes.wrapping_neg() % BLOCK_BYTES) as usize])
 }
 
 /// The library would tidy the target.
-fn append_link(
+pub(crate) fn append_link(
     archive: &mut tar::Builder<impl Write>,
     mut header: tar::Header,
     kind: tar::EntryType,
@@ -390,7 +373,7 @@ fn append_link(
     archive.append_data(&mut header, name, io::empty())
 }
 
-struct Parts {
+pub(crate) struct Parts {
     sender: mpsc::Sender<io::Result<Bytes>>,
     runtime: Handle,
 }
@@ -419,6 +402,16 @@ pub(crate) struct Joined<I> {
 impl<I> Joined<I> {
     pub fn to_their_end(parts: I) -> Self {
         Self { parts, current: Bytes::new(), may_end: true }
+    }
+}
+
+impl<I: Iterator<Item = io::Result<Bytes>>> Joined<I> {
+    pub fn skip(&mut self, mut length: u64) -> io::Result<()> {
+        while let Some(rest @ 1..) = length.checked_sub(self.current.len() as u64) {
+            (length, self.current) = (rest, self.parts.next().ok_or(io::ErrorKind::UnexpectedEof)??);
+        }
+        self.current = self.current.slice(length as usize..);
+        Ok(())
     }
 }
 

@@ -5,7 +5,9 @@
 
 use crate::archive::{self, SPARING_COMMENT, WAY_COMMENT, about};
 use bytes::Bytes;
-use offshoot_filetree::{Folders, check_relative, if_settable, real_place, remove_tree, saved_folder_mode};
+use offshoot_filetree::{
+    Folders, check_relative, copy_content, if_settable, real_place, remove_tree, saved_folder_mode,
+};
 use offshoot_graph::{FileHeader, FileKind, FileTime};
 use offshoot_os::{file_identity, file_mode, path_bytes, path_from_bytes};
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -60,6 +62,7 @@ impl Delivery {
     /// Returns once all is on disk. It may be repeated after a failure.
     pub fn deliver(&mut self, parts: impl Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
         offshoot_os::create_dir(&self.folder).map_err(about(&self.folder))?;
+        let disk = offshoot_os::DiskWatch::begin(&self.folder);
         // Those that the last entry is in, outermost first, by their names with a `/` at the end. `None` is for a link of
         // the submitter's on the way from a tree to other outputs.
         let mut trees = Vec::<(Vec<u8>, Option<Tree>)>::new();
@@ -113,7 +116,17 @@ impl Delivery {
         trees.into_iter().rev().for_each(drop);
         // The folder itself may be new, and those above it needn't be open to this user.
         std::path::absolute(&self.folder)?.ancestors().skip(1).for_each(|above| _ = offshoot_os::sync_dir(above));
-        self.unsynced.iter().try_for_each(|folder| offshoot_os::sync_dir(folder).map_err(about(folder)))
+        let mut has_shut_folder = false;
+        for folder in &self.unsynced {
+            match offshoot_os::sync_dir(folder) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied && disk.is_some() => {
+                    has_shut_folder = true
+                }
+                synced => synced.map_err(about(folder))?,
+            }
+        }
+        // A folder that came shut to its owner is synced with the whole disk.
+        disk.filter(|_| has_shut_folder).map_or(Ok(()), |disk| disk.sync().map_err(about(&self.folder)))
     }
 
     fn make_way(&self, folder: &Path) -> io::Result<()> {
@@ -223,8 +236,8 @@ fn link_or_copy(first: &Path, staged: &Path, path: &Path, mode: u32, is_output: 
     if (!is_plain_file(path) || keeps_rights()?) && fs::hard_link(first, staged).is_ok() {
         return Ok(None);
     }
-    let mut copy = create(staged)?;
-    io::copy(&mut fs::File::open(first)?, &mut copy).map(|_| Some(copy))
+    let copy = create(staged)?;
+    copy_content(&fs::File::open(first)?, &copy).map(|()| Some(copy))
 }
 
 fn in_real_folder(path: &Path) -> io::Result<PathBuf> {

@@ -2,15 +2,17 @@
 
 use crate::archive::Packing;
 use crate::folder::RunFolder;
+use crate::loose_outputs::{LooseOutputs, Shape, Source, failure};
 use crate::model::{FileList, ListedFile, Run};
 use crate::outputs::Outputs;
 use crate::{Error, Result};
 use bytes::Bytes;
 use offshoot_engine::reporting::{Attached, Manifest};
+use offshoot_filetree::OwnedTree;
 use offshoot_os::PathHandle;
 use offshoot_run::folder::ATTACHED;
-use offshoot_storage::{BackedUpBodies, BackedUpOutputs, Content};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use offshoot_storage::{BackedUpBodies, BackedUpOutputs, Content, PathSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -18,8 +20,6 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 const CHUNK_BYTES: u64 = 256 << 10;
-/// Bounds the memory of a [`LastChoice`].
-const CHOSEN_NAMES_MAX: usize = 100_000;
 
 pub type Chunks = Box<dyn Iterator<Item = io::Result<Bytes>> + Send>;
 
@@ -39,20 +39,20 @@ struct Choice {
     run: String,
     /// A run that is resumed ends at another time.
     finished_at: f64,
-    names: HashSet<PathBuf>,
+    names: PathSet,
 }
 
 impl LastChoice {
     fn has(&self, run: &Run, name: &Path) -> bool {
         let choice = self.0.lock().expect("nothing panics with it");
-        choice
-            .as_ref()
-            .is_some_and(|it| it.run == run.id && Some(it.finished_at) == run.finished_at && it.names.contains(name))
+        choice.as_ref().is_some_and(|it| {
+            it.run == run.id && Some(it.finished_at) == run.finished_at && it.names.contains(name) == Ok(true)
+        })
     }
 
-    fn keep(&self, run: &Run, outputs: Packing) {
-        if let Some(finished_at) = run.finished_at.filter(|_| outputs.files.len() <= CHOSEN_NAMES_MAX) {
-            let choice = Choice { run: run.id.clone(), finished_at, names: outputs.files.into_keys().collect() };
+    fn keep(&self, run: &Run, names: PathSet) {
+        if let Some(finished_at) = run.finished_at {
+            let choice = Choice { run: run.id.clone(), finished_at, names };
             *self.0.lock().expect("nothing panics with it") = Some(choice);
         }
     }
@@ -65,20 +65,23 @@ pub struct OpenFile {
 
 enum Place {
     Disk(File),
-    Backup {
-        bodies: BackedUpBodies,
-        start: u64,
-    },
+    Backup(BackedUpBodies),
     /// With the URL of the run's state.
     Store(Attached, String),
 }
 
 impl RunFiles {
     pub fn list(&self) -> Result<FileList> {
-        let (outputs, elsewhere) = self.outputs()?;
-        let mut list = FileList { files: Vec::new(), elsewhere, only_in_archive: 0 };
-        for (name, bytes) in lengths(&outputs).map_err(Error::cannot("list the run's files"))? {
-            match listed(name, "output", bytes).filter(|_| !is_attached(name)) {
+        let (outputs, failed) = (self.outputs()?, |error| Error::cannot("list the run's files")(error));
+        let mut list = FileList { files: Vec::new(), elsewhere: outputs.elsewhere, only_in_archive: 0 };
+        for name in outputs.names() {
+            let name = name.map_err(failed)?;
+            let bytes = match outputs.shape_of(&name).map_err(failed)? {
+                Shape::Folder => continue,
+                Shape::Link => None,
+                Shape::File(bytes) => Some(bytes),
+            };
+            match listed(&name, "output", bytes).filter(|_| !is_attached(&name)) {
                 Some(file) => list.files.push(file),
                 None => list.only_in_archive += 1,
             }
@@ -111,28 +114,28 @@ impl RunFiles {
                 None => open_through_no_link(&self.folder.local_state, name),
             }
         } else if self.last_choice.has(&self.run, name) {
-            open_through_no_link(&self.folder.work(), name)
+            open_on_disk(&OwnedTree::new(&self.folder.work()), name)
         } else {
-            match self.outputs()?.0 {
-                Packing { backed_up: Some(outputs), .. } => Ok(open_in_backup(outputs, name)),
-                outputs if outputs.files.contains_key(name) => {
-                    self.last_choice.keep(&self.run, outputs);
-                    open_through_no_link(&self.folder.work(), name)
+            let LooseOutputs { names, source, .. } = self.outputs()?;
+            names.contains(name).map_err(failure).and_then(|is_listed| match source {
+                _ if !is_listed => Ok(None),
+                Source::Backup(backup) => open_in_backup(&backup, name).map_err(failure),
+                Source::Disk(tree) => {
+                    self.last_choice.keep(&self.run, names);
+                    open_on_disk(&tree, name)
                 }
-                _ => Ok(None),
-            }
+            })
         };
         opened.map_err(Error::cannot("open the run's file"))
     }
 
-    /// With the count of those that aren't in the run's own folder.
-    fn outputs(&self) -> Result<(Packing, usize)> {
+    fn outputs(&self) -> Result<LooseOutputs> {
         match Outputs::find(&self.run, self.has_run, &self.folder)? {
-            Outputs::Loose(packing, elsewhere) => {
-                if packing.backed_up.is_some() {
+            Outputs::Loose(loose) => {
+                if loose.is_backed_up() {
                     crate::reports::check_not_removed(&self.run.state, self.run.status.is_success())?;
                 }
-                Ok((*packing, elsewhere))
+                Ok(*loose)
             }
             Outputs::Packed(_) => Err(Error::Conflict(
                 "the run ended before its service had replicas, so its outputs come only as one archive".into(),
@@ -150,7 +153,10 @@ pub fn attached_only_in(folder: &RunFolder, state: &str) -> Result<Vec<ListedFil
             if source.is_dir() {
                 attached.add(&source, name.into(), &|_| true)?;
             }
-            files.extend(lengths(&attached)?.into_iter().filter_map(|(name, bytes)| listed(name, kind, bytes)));
+            for (name, source) in &attached.files {
+                let file = source.symlink_metadata()?;
+                files.extend(listed(name, kind, file.is_file().then_some(file.len())));
+            }
         }
         // A move to replicas that was undone has left a manifest too.
         if crate::reports::is_url(state) {
@@ -170,21 +176,8 @@ fn is_attached(name: &Path) -> bool {
     ATTACHED.iter().any(|(folder, _)| name.starts_with(folder))
 }
 
-/// Of all but the folders. A link has none.
-fn lengths(packing: &Packing) -> io::Result<Vec<(&Path, Option<u64>)>> {
-    let mut lengths = Vec::new();
-    for (name, source) in &packing.files {
-        let file = source.symlink_metadata()?;
-        lengths.extend((!file.is_dir()).then(|| (name.as_path(), file.is_file().then_some(file.len()))));
-    }
-    for (name, item, bytes) in packing.backed_up.iter().flat_map(|outputs| &outputs.items) {
-        match item.content {
-            Content::File(_) => lengths.push((name, Some(*bytes))),
-            Content::Link(_) => lengths.push((name, None)),
-            Content::Folder => {}
-        }
-    }
-    Ok(lengths)
+fn open_on_disk(tree: &OwnedTree, name: &Path) -> io::Result<Option<OpenFile>> {
+    tree.read(&tree.top().join(name), |_| open_through_no_link(tree.top(), name))
 }
 
 fn open_through_no_link(top: &Path, name: &Path) -> io::Result<Option<OpenFile>> {
@@ -205,28 +198,18 @@ fn open_through_no_link(top: &Path, name: &Path) -> io::Result<Option<OpenFile>>
     file.is_file().then(|| Ok(OpenFile { bytes: file.len(), place: Place::Disk(handle.open_to_read()?) })).transpose()
 }
 
-fn open_in_backup(BackedUpOutputs { items, bodies, .. }: BackedUpOutputs, wanted: &Path) -> Option<OpenFile> {
-    let (mut starts, mut end) = (HashMap::new(), 0);
-    for (name, item, bytes) in items {
-        let Content::File(file) = item.content else { continue };
-        let start = *starts.entry(file).or_insert_with(|| {
-            end += bytes;
-            end - bytes
-        });
-        if name == wanted {
-            return Some(OpenFile { bytes, place: Place::Backup { bodies, start } });
-        }
-    }
-    None
+fn open_in_backup(backup: &BackedUpOutputs, name: &Path) -> Result<Option<OpenFile>, offshoot_treatment::Fault> {
+    let Content::File(file) = backup.item(&PathBuf::from_iter(name))?.content else {
+        return Ok(None);
+    };
+    Ok(Some(OpenFile { bytes: backup.layout_of(file)?.0, place: Place::Backup(backup.bodies_of(&[file])?) }))
 }
 
 impl OpenFile {
     /// Each step blocks.
     pub fn read(self, range: Range<u64>) -> Chunks {
         match self.place {
-            Place::Backup { bodies, start } => {
-                Box::new(bodies.read(start + range.start..start + range.end).map(|it| it.map_err(io::Error::other)))
-            }
+            Place::Backup(bodies) => Box::new(bodies.read(range).map(|it| it.map_err(io::Error::other))),
             Place::Store(file, state) => Box::new(file.read(state, range)),
             Place::Disk(file) => Box::new(range.clone().step_by(CHUNK_BYTES as usize).map(move |offset| {
                 let wanted = CHUNK_BYTES.min(range.end - offset) as usize;

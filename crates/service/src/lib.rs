@@ -19,6 +19,7 @@ mod folder;
 mod given;
 mod http;
 mod isolation;
+mod loose_outputs;
 mod metrics;
 pub mod model;
 mod options;

@@ -1,25 +1,27 @@
 //! Chooses what a download holds. A run's folder also has its upload, so it is only what the run has written.
 
-use crate::archive::Packing;
+use crate::archive::about;
 use crate::folder::RunFolder;
+use crate::loose_outputs::{LooseOutputs, Source, failure};
 use crate::model::{Run, RunStatus};
 use crate::packed_outputs::PackedOutputs;
 use crate::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use offshoot_filetree::OwnedTree;
 use offshoot_graph::{Location, Release};
 use offshoot_run::Record;
-use offshoot_storage::{BackedUpOutputs, OutputStatus};
-use std::collections::{HashMap, HashSet};
+use offshoot_storage::{BackedUpOutputs, Choice, OutputStatus, PathSet};
+use std::collections::HashMap;
 use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
 
 /// Where a run's download comes from.
 pub enum Outputs {
     Packed(PackedOutputs),
-    /// With the count of those that aren't in the run's own folder.
-    Loose(Box<Packing>, usize),
+    Loose(Box<LooseOutputs>),
 }
 
 impl Outputs {
@@ -27,9 +29,7 @@ impl Outputs {
     pub fn find(run: &Run, has_run: bool, folder: &RunFolder) -> Result<Self> {
         match PackedOutputs::find(run)? {
             Some(packed) => Ok(Self::Packed(packed)),
-            None => {
-                finished_outputs(run, has_run, &folder.work()).map(|(it, elsewhere)| Self::Loose(it.into(), elsewhere))
-            }
+            None => finished_outputs(run, has_run, &folder.work()).map(|it| Self::Loose(it.into())),
         }
     }
 
@@ -41,8 +41,8 @@ impl Outputs {
     ) -> Result<BoxStream<'static, std::io::Result<Bytes>>> {
         Ok(match self {
             Self::Packed(packed) => packed.into_parts(state).inspect(move |_| _ = &permit).boxed(),
-            Self::Loose(packing, _) => {
-                let mut parts = packing.into_parts(permit).map_err(Error::cannot("start a thread"))?;
+            Self::Loose(loose) => {
+                let mut parts = loose.into_parts(permit).map_err(Error::cannot("start a thread"))?;
                 futures::stream::poll_fn(move |context| parts.poll_recv(context)).boxed()
             }
         })
@@ -51,7 +51,7 @@ impl Outputs {
     pub fn is_empty(&self) -> bool {
         match self {
             Self::Packed(packed) => packed.is_empty,
-            Self::Loose(packing, _) => packing.is_empty(),
+            Self::Loose(loose) => loose.is_empty(),
         }
     }
 }
@@ -72,9 +72,18 @@ pub fn has_any_beside_own_folder(run @ Run { id, state, .. }: &Run) -> Result<bo
     if offshoot_storage::recorded_run(state.as_ref()).map_err(unreadable)?.is_none() {
         return Ok(PackedOutputs::find(run)?.is_some_and(|packed| packed.has_any_beside));
     }
-    let is_beside =
-        |path: &PathBuf| path.iter().skip_while(|part| *part != &**id).nth(1).is_some_and(|it| it != "work");
-    Ok(offshoot_storage::written_paths(state.as_ref()).map_err(unreadable)?.iter().any(is_beside))
+    let is_beside = |path: &Path| path.iter().skip_while(|part| *part != &**id).nth(1).is_some_and(|it| it != "work");
+    has_written_any(state.as_ref(), is_beside)
+}
+
+fn has_written_any(state: &Path, is_it: impl Fn(&Path) -> bool) -> Result<bool> {
+    let mut has_any = false;
+    let note = |path: PathBuf| {
+        has_any |= is_it(&path);
+        Ok(())
+    };
+    offshoot_storage::visit_written(state, note).map_err(unreadable)?;
+    Ok(has_any)
 }
 
 /// The names of the sources there. It blocks.
@@ -89,19 +98,19 @@ pub fn read_in_own_folder(run @ Run { id, state, .. }: &Run) -> Result<Vec<PathB
     Ok(offshoot_storage::read_paths(state.as_ref()).map_err(unreadable)?.iter().filter_map(name_of).collect())
 }
 
-/// Also counts those that aren't in the folder.
-pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packing, usize)> {
-    let (state, mut packing, mut elsewhere) = (run.state.as_ref(), Packing::default(), 0);
-    let is_at_rest = is_at_rest(run);
-    if let Some(mut outputs) = BackedUpOutputs::read(state, is_at_rest).map_err(unreadable)? {
-        packing.tops = std::mem::take(&mut outputs.tops);
-        let elsewhere = packing.backed_up.insert(outputs).elsewhere;
-        return Ok((packing, elsewhere));
+pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<LooseOutputs> {
+    let (state, is_at_rest) = (run.state.as_ref(), is_at_rest(run));
+    let outputs_in =
+        |source, Choice { names, tops, elsewhere }| LooseOutputs { names, source, tops, elsewhere, lists_top: false };
+    if let Some((backup, choice)) = BackedUpOutputs::read(state, is_at_rest).map_err(unreadable)? {
+        return Ok(outputs_in(Source::Backup(backup), choice));
     }
+    let none = Choice { names: PathSet::new().map_err(unlisted)?, tops: HashMap::new(), elsewhere: 0 };
+    let (mut loose, tree) = (outputs_in(Source::Disk(OwnedTree::new(work)), none), OwnedTree::new(work));
     let record = match Record::read(state).map_err(unreadable)? {
         Some(record) => record,
         None if has_run => return Err(unreadable(format!("its record is gone from `{}`", run.state))),
-        None => return Ok((packing, 0)),
+        None => return Ok(loose),
     };
     // The data folder may have been moved since.
     let was_here = record.working_directory.ends_with(Path::new(&run.id).join("work"));
@@ -115,8 +124,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
         return Err(unreadable("its folder is gone"));
     }
 
-    let recorded = offshoot_storage::written_paths(state).map_err(unreadable)?;
-    let mut written = HashSet::<PathBuf>::from_iter(recorded.iter().map(|path| moved(path)));
+    let mut rolled = Vec::new();
     let sparing = OutputStatus::sparing_places(state).map_err(unreadable)?;
     let release = record.sources.release();
     // Whether each output is finished, by its real path.
@@ -124,7 +132,7 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
     for output in offshoot_storage::outputs(state).map_err(unreadable)? {
         let is_local = !Location::is_object(offshoot_os::path_bytes(&output.place));
         let path = moved(&record.working_directory.join(&output.place));
-        let path = match path.canonicalize() {
+        let path = match tree.read(&path, Path::canonicalize) {
             Err(error)
                 if is_local
                     && output.path != "stdout"
@@ -139,46 +147,72 @@ pub fn finished_outputs(run: &Run, has_run: bool, work: &Path) -> Result<(Packin
             path => path.ok(),
         };
         // `stdout()` has that name too, which an uploaded file may share.
-        let is_file = |path: &PathBuf| {
-            output.path != "stdout" || release == Release::V0_1Early || written.iter().any(|it| it.starts_with(path))
-        };
-        let path = path.filter(|path| is_local && path.starts_with(work) && is_file(path));
+        let mut path = path.filter(|path| is_local && path.starts_with(work));
+        if let Some(file) = path.as_ref().filter(|_| output.path == "stdout" && release != Release::V0_1Early)
+            && !has_written_any(state, |it| moved(it).starts_with(file))?
+        {
+            path = None;
+        }
         let name = path.as_ref().and_then(|path| path.strip_prefix(work).ok());
-        packing.tops.extend(name.map(|name| (name.into(), sparing.contains(&output.place))));
+        loose.tops.extend(name.map(|name| (name.into(), sparing.contains(&output.place))));
         match path {
             Some(path) if is_at_rest && output.is_partly_shown => {
                 if output.rolls {
-                    written.extend(output.rolled_files(state, &path).map_err(unreadable)?);
+                    rolled.extend(output.rolled_files(state, &path).map_err(unreadable)?);
                 }
                 outputs.insert(path, true);
             }
             Some(path) => *outputs.entry(path).or_default() |= output.complete,
-            None => elsewhere += usize::from(output.complete && output.path != "stdout"),
+            None => loose.elsewhere += usize::from(output.complete && output.path != "stdout"),
         }
     }
     let is_finished = |path: &Path| path.ancestors().find_map(|above| outputs.get(above)) == Some(&true);
-    let finished = written.iter().filter(|path| is_finished(path));
-    let places = recorded.iter().map(|path| (&**path, moved(path))).filter(|(_, here)| here.starts_with(work));
     let is_in_store = crate::reports::is_url(&run.state);
-    let places = Vec::from_iter(places.filter(|(_, here)| is_in_store || is_finished(here)));
-    if let Some(here) = offshoot_storage::first_lacking(state, &places).map_err(unreadable)? {
-        return Err(lacks(here.strip_prefix(work).unwrap_or(here)));
+    let place_of =
+        |path: &Path| Some(moved(path)).filter(|it| it.starts_with(work) && (is_in_store || is_finished(it)));
+    if let Some(here) = offshoot_storage::first_lacking(state, &tree, place_of).map_err(unreadable)? {
+        return Err(lacks(here.strip_prefix(work).unwrap_or(&here)));
     }
-    let wanted = HashSet::<&Path>::from_iter(finished.flat_map(|path| path.ancestors()));
-    let is_wanted = |path: &Path| match release {
-        // That release listed nothing, and had no uploads.
-        Release::V0_1Early => is_finished(path) && !offshoot_filetree::is_own(path),
-        // That one listed no folders.
-        Release::V0_1 => wanted.contains(path) || is_finished(path) && holds_empty_folder(path),
-        _ => wanted.contains(path),
+    let wanted = PathSet::new().map_err(unlisted)?;
+    let want = |path: PathBuf| if is_finished(&path) { wanted.insert_with_way(&path) } else { Ok(()) };
+    offshoot_storage::visit_written(state, |path| want(moved(&path))).map_err(unreadable)?;
+    rolled.into_iter().try_for_each(want).map_err(unlisted)?;
+    let is_wanted = |path: &Path| {
+        Ok(match release {
+            _ if outputs.get(path) == Some(&true) => true,
+            // That release listed nothing, and had no uploads.
+            Release::V0_1Early => is_finished(path) && !offshoot_filetree::is_own(path),
+            // That one listed no folders.
+            Release::V0_1 if is_finished(path) && holds_empty_folder(path) => true,
+            _ => wanted.contains(path).map_err(failure)?,
+        })
     };
     for path in outputs.iter().filter(|(_, is_finished)| **is_finished).map(|(path, _)| path) {
-        let name = path.strip_prefix(work).expect("the others are elsewhere").into();
-        packing
-            .add(path, name, &|below| is_wanted(below) || outputs.get(below) == Some(&true))
-            .map_err(Error::cannot("pack the outputs"))?;
+        list(&tree, path, &loose.names, &is_wanted).map_err(Error::cannot("pack the outputs"))?;
     }
-    Ok((packing, elsewhere))
+    Ok(loose)
+}
+
+/// Adds a file, or a folder with all in it that `is_wanted`. Links are not followed.
+fn list(
+    tree: &OwnedTree,
+    path: &Path,
+    names: &PathSet,
+    is_wanted: &dyn Fn(&Path) -> io::Result<bool>,
+) -> io::Result<()> {
+    let (file, name) = (tree.look(path).map_err(about(path))?, path.strip_prefix(tree.top()));
+    if !(file.is_file() || file.is_dir() || file.is_symlink()) {
+        return Err(about(path)(io::Error::other("it is a socket, a pipe or a device")));
+    }
+    if names.insert_if_new(name.expect("the others are elsewhere"), &()).map_err(failure)? && file.is_dir() {
+        for entry in tree.read(path, Path::read_dir).map_err(about(path))? {
+            let inner = entry.map_err(about(path))?.path();
+            if is_wanted(&inner)? {
+                list(tree, &inner, names, is_wanted)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// What a live run shows as it goes would change while it is packed.
@@ -205,6 +239,10 @@ fn lacks(name: &Path) -> Error {
         "`{}` isn't here as the run wrote it: it was written on another machine, or after this folder's backup",
         name.display()
     ))
+}
+
+fn unlisted(fault: offshoot_treatment::Fault) -> Error {
+    Error::cannot("list the outputs")(failure(fault))
 }
 
 fn unreadable(why: impl Display) -> Error {

@@ -51,19 +51,19 @@ impl PackedOutputs {
             let found = finished_outputs(run, has_run, &folder.work())?;
             Ok((found, has_any_beside_own_folder(run)?, read_in_own_folder(run)?))
         };
-        let ((mut packing, elsewhere), has_any_beside, inputs) = match find() {
+        let (mut loose, has_any_beside, inputs) = match find() {
             Ok(found) => found,
             Err(error) => return leave_behind(&error),
         };
-        packing.lists_top = true;
+        loose.lists_top = true;
         // Its own state gives that download.
-        if packing.backed_up.is_some() {
+        if loose.is_backed_up() {
             return Ok(());
         }
-        let (name, is_empty) = (random_hex(8)?, packing.is_empty());
+        let (name, is_empty, elsewhere) = (random_hex(8)?, loose.is_empty(), loose.elsewhere);
         let inputs = inputs.iter().map(|name| offshoot_os::path_bytes(name).to_vec()).collect();
         let mut packed = Self { name, parts: 0, receipt, is_empty, elsewhere, has_any_beside, inputs };
-        let mut parts = packing.into_parts(()).map_err(Error::cannot("start a thread"))?;
+        let mut parts = loose.into_parts(()).map_err(Error::cannot("start a thread"))?;
         while let Some(part) = parts.blocking_recv() {
             match part {
                 Ok(part) => write(&packed.part(packed.parts), part.into())?,

@@ -32,7 +32,8 @@ impl LinkGroups {
     ) -> Result<Record> {
         let Some(key) = key(&record) else { return Ok(record) };
         // What was indexed may have been rolled back, and acknowledged records may have been lost.
-        let anew = [Place::default(), from].into_iter().map(|end| Index { holders: Table::new(&root.folder.path), end });
+        let anew =
+            [Place::default(), from].into_iter().map(|end| Index { holders: Table::new(&root.folder.path), end });
         let mut indexes = self.0.take().into_iter().chain(anew.map(Box::new));
         self.0 = indexes.find_map(|mut index| index.reach(manifest, to).then_some(index));
         let holder = self.0.as_ref().map_or(Ok(None), |index| index.holders.get(key))?;

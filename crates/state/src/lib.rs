@@ -18,6 +18,7 @@ pub mod lost_disks;
 pub mod mirror;
 pub mod misses;
 pub mod own_folder;
+pub mod path_map;
 pub mod paths;
 pub mod prefix;
 pub mod quota;

@@ -18,7 +18,7 @@ mod settings;
 mod status;
 mod store;
 
-pub use backed_up::{BackedUpBodies, BackedUpOutputs};
+pub use backed_up::{BackedUpBodies, BackedUpOutputs, Choice};
 pub use builtins::register;
 pub use copies::{Origin, is_copied_state};
 pub use leftovers::{discard_staging, is_unborn, remove_pieces};
@@ -36,10 +36,11 @@ pub use offshoot_state::folder::{CHECKPOINTS_FOLDER, STATE_NAMES, STILL_GOING};
 pub use offshoot_state::mirror::{KeptDownloads, LOCAL_STATE_VARIABLE, NOTES_FOLDER, Ownership, local_folder};
 pub use offshoot_state::own_folder::shared_paths::{keep_to_shared_paths, objection_to};
 pub use offshoot_state::own_folder::{Content, Item, move_own_folder};
+pub use offshoot_state::path_map::{PathMap, PathSet};
 pub use offshoot_state::stored_stream::StoredStream;
 pub use offshoot_state::{confinement, series};
 pub use status::{
     OutputStatus, first_lacking, has_record, last_root, outputs, printed_bytes, read_paths, recorded_run, secrets_note,
-    stdout_offset, written_paths,
+    stdout_offset, visit_written,
 };
 pub use store::{Recovered, Store, object_in_reach};

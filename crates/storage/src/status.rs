@@ -1,5 +1,6 @@
 //! What a run has saved, read from its state folder.
 
+use offshoot_filetree::OwnedTree;
 use offshoot_graph::Location;
 use offshoot_os::{path_bytes, path_from_bytes, read_at};
 use offshoot_sinks::append::replacing;
@@ -7,12 +8,16 @@ use offshoot_sinks::printer::printed_part;
 use offshoot_sinks::rolling;
 use offshoot_sinks::tree::labelled_parts;
 use offshoot_state::error::{Context, Error};
+use offshoot_state::footprint::Written;
 use offshoot_state::journal::{self, Entry, OpenSink};
 use offshoot_state::mirror::Mirror;
+use offshoot_state::path_map::PathMap;
 use offshoot_state::prefix::{Checkpoints, Prefix};
 use offshoot_state::sink_state::{Kind, SinkState};
 use offshoot_state::staging::Label;
+use offshoot_state::table::Table;
 use offshoot_state::uploaded::{checksum_at, replaced_content};
+use offshoot_treatment::Fault;
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{File, Metadata};
 use std::path::{Path, PathBuf};
@@ -110,20 +115,25 @@ pub fn stdout_offset(dir: &Path) -> Result<Option<u64>, Error> {
     Ok(printed_part(dir, &summary)?.map(|(_, printed)| printed))
 }
 
-/// The local files, links and folders that the run has published, by their canonical paths, sorted. Of the folders that
-/// only hold others, it may lack any. Those of unfinished sinks are among them. Earlier releases noted no folders, and
-/// the first one nothing at all.
-pub fn written_paths(dir: &Path) -> Result<Vec<PathBuf>, Error> {
-    if Location::is_object(path_bytes(dir)) {
-        return written_paths(Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok)?.path());
-    }
-    let mut written = BTreeSet::new();
-    journal::read(dir, |entry| match entry {
-        Entry::Written(paths) => written.extend(paths.iter().map(|(path, _)| path)),
-        Entry::Folders(paths) => written.extend(paths.iter().map(|(path, _)| path)),
+/// The local files, links and folders that the run has published, by their canonical paths. Some may come twice. Of the
+/// folders that only hold others, it may lack any. Those of unfinished sinks are among them. Earlier releases noted no
+/// folders, and the first one nothing at all.
+pub fn visit_written(dir: &Path, mut visit: impl FnMut(PathBuf) -> Result<(), Fault>) -> Result<(), Error> {
+    let copy = peek(dir)?;
+    let mut outcome = Ok(());
+    journal::read(copy.as_ref().map_or(dir, |copy| copy.path()), |entry| match entry {
+        _ if outcome.is_err() => {}
+        Entry::Written(paths) => outcome = paths.iter().try_for_each(|(path, _)| visit(path)),
+        Entry::Folders(paths) => outcome = paths.iter().try_for_each(|(path, _)| visit(path)),
         _ => {}
     })?;
-    Ok(written.into_iter().collect())
+    Ok(outcome?)
+}
+
+/// A copy of the record, if that is in object storage.
+fn peek(dir: &Path) -> Result<Option<tempfile::TempDir>, Fault> {
+    let copy = || Mirror::peek(dir, false)?.map_or_else(|| journal::no_run(dir), Ok);
+    Location::is_object(path_bytes(dir)).then(copy).transpose()
 }
 
 /// The sources that the run has read, sorted.
@@ -140,44 +150,66 @@ pub fn read_paths(dir: &Path) -> Result<BTreeSet<PathBuf>, Error> {
     Ok(read)
 }
 
-/// The first of these that lacks what the run has written. Each is a written path, and where that is here. This folder may
-/// have come from a backup and, with a state in object storage, a root on another machine may have written the file.
-pub fn first_lacking<'a>(dir: &Path, places: &'a [(&Path, PathBuf)]) -> Result<Option<&'a Path>, Error> {
-    let copy = Location::is_object(path_bytes(dir)).then(|| Mirror::peek(dir, false)).transpose()?.flatten();
-    let (mut files, mut contents) = (HashMap::new(), HashMap::new());
+/// The first place in `tree` that lacks what the run has written. `place_of` says where a written path is, if it counts. The
+/// tree may have come from a backup and, with a state in object storage, a root on another machine may have written the file.
+pub fn first_lacking(
+    dir: &Path,
+    tree: &OwnedTree,
+    place_of: impl Fn(&Path) -> Option<PathBuf>,
+) -> Result<Option<PathBuf>, Error> {
+    // With the number of the entry that lists it, and the key of what it has replaced.
+    let (places, copy) = (PathMap::<(Written, u64, u64)>::new()?, peek(dir)?);
+    let (mut contents, mut sources) = (HashMap::new(), Table::new(&std::env::temp_dir()));
+    let (mut entries, mut outcome) = (0, Ok(()));
     // An `append` notes its file while that is empty. What it holds counts only once it is finished.
     let content = |state: &SinkState| {
         let content = if state.complete { state.received } else { Prefix::default() };
         matches!(state.kind, Kind::Append | Kind::File).then_some((state.id, (state.kind, content)))
     };
-    let mut replaced: HashMap<_, _> = places.iter().map(|(path, _)| (replaced_content(path), None)).collect();
     let (header, summary) = journal::read(copy.as_ref().map_or(dir, |copy| copy.path()), |entry| match entry {
-        Entry::Written(paths) => files.extend(paths.iter()),
+        _ if outcome.is_err() => {}
+        Entry::Written(paths) => {
+            entries += 1;
+            outcome = paths.iter().try_for_each(|(path, written)| {
+                let facts = (written, entries, replaced_content(&path));
+                place_of(&path).map_or(Ok(()), |here| places.insert(&here, &facts))
+            });
+        }
         Entry::Settled(state) => contents.extend(content(state)),
-        Entry::Source { key, identity } => _ = replaced.entry(*key).and_modify(|old| *old = Some(*identity)),
+        Entry::Source { key, identity } => sources.insert(*key, *identity),
         _ => {}
     })?;
+    outcome?;
     contents.extend(summary.sinks.values().filter_map(|sink| content(&sink.published)));
     // A backup may keep a file's label or its exact time, and a file system may have no labels.
-    let has_label = |here: &Path| matches!(Label::read(header.run_id, here), Ok(Some(_)));
-    // A plain copy of a data folder keeps neither.
-    let needs_proof = copy.is_some() || places.iter().any(|(_, here)| has_label(here));
-    let is_lacking = |path: &Path, here: &Path| {
-        let Some(written) = files.get(path) else { return false };
+    let has_label = |here: &Path| matches!(tree.read(here, |here| Label::read(header.run_id, here)), Ok(Some(_)));
+    // A plain copy of a data folder keeps neither, of all that was written before it. So proof is needed only from the first
+    // entry on that has a file with a label.
+    let mut proved_from = if copy.is_some() { 0 } else { u64::MAX };
+    for place in places.iter() {
+        let (here, (_, entry, _)) = place?;
+        if entry < proved_from && has_label(&here) {
+            proved_from = entry;
+        }
+    }
+    for place in places.iter() {
+        let (here, (written, entry, replaced)) = place?;
         let is_whole = |file: Metadata| match contents.get(&written.owner) {
             _ if !file.is_file() => true,
             Some((Kind::File, _)) | None if written.is_version(&file) => true,
-            Some((_, content)) => file.len() >= content.len && (has_label(here) || starts_with(here, *content)),
-            None => !needs_proof || has_label(here),
+            Some((_, content)) => file.len() >= content.len && (has_label(&here) || starts_with(tree, &here, *content)),
+            None => entry < proved_from || has_label(&here),
         };
-        let is_uploaded = |old| !has_label(here) && checksum_at(here).is_ok_and(|now| now == old);
-        !here.symlink_metadata().is_ok_and(is_whole) || replaced[&replaced_content(path)].is_some_and(is_uploaded)
-    };
-    Ok(places.iter().find(|(path, here)| is_lacking(path, here)).map(|(_, here)| &**here))
+        let is_uploaded = |old| !has_label(&here) && tree.read(&here, checksum_at).is_ok_and(|now| now == old);
+        if !tree.look(&here).is_ok_and(is_whole) || sources.get(replaced)?.is_some_and(is_uploaded) {
+            return Ok(Some(here));
+        }
+    }
+    Ok(None)
 }
 
-fn starts_with(path: &Path, wanted: Prefix) -> bool {
-    let Ok(file) = File::open(path) else { return false };
+fn starts_with(tree: &OwnedTree, path: &Path, wanted: Prefix) -> bool {
+    let Ok(file) = tree.read(path, |path| File::open(path)) else { return false };
     let read = |offset, length| read_at(&file, offset, length).cant("read", path);
     Checkpoints::default().holds(wanted, read).unwrap_or(false)
 }

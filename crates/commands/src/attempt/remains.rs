@@ -86,7 +86,7 @@ impl Attempt {
         let (began, exposed) = (self.began.get().copied(), self.exposed.get().copied());
         let send = move |courier: Courier| {
             let (first_names, gaps) = Default::default();
-let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, entries: 0, first_names, gaps };
+            let mut packer = Packer { root, began, exposed, deadline, room: BYTES_MAX, entries: 0, first_names, gaps };
             packer.pack(&courier).unwrap_or_else(|error| packer.note_gap(format!("saving them broke off: {error}")));
             surroundings.gaps = packer.gaps;
             let mut output = courier.begin(AttachedFile::Surroundings);

@@ -71,15 +71,15 @@ pub async fn outputs(
     let (receipt, mut outputs) = blocking(move || Ok((receipt(&run)?, Outputs::find(&run, has_run, &folder)?))).await?;
     let elsewhere = match &mut outputs {
         Outputs::Packed(packed) => packed.elsewhere,
-        Outputs::Loose(packing, elsewhere) => {
-            packing.lists_top = listing.top.unwrap_or(false);
-            *elsewhere
+        Outputs::Loose(loose) => {
+            loose.lists_top = listing.top.unwrap_or(false);
+            loose.elsewhere
         }
     };
     if let Ok(queue) = app.runs.queue() {
         queue.check_folder(&id).await?;
     }
-    if matches!(&outputs, Outputs::Loose(packing, _) if packing.backed_up.is_some()) {
+    if matches!(&outputs, Outputs::Loose(loose) if loose.is_backed_up()) {
         let state = state.clone();
         blocking(move || crate::reports::check_not_removed(&state, has_succeeded)).await?;
     }

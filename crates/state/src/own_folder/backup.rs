@@ -13,8 +13,9 @@ use crate::journal::Entry;
 use crate::root::Root;
 use crate::sink_state::{Kind, SinkState};
 use crate::staging::Label;
+use offshoot_filetree::OwnedTree;
 use offshoot_graph::Location;
-use offshoot_os::{FileIdentity, file_identity, file_mode, name_count, path_bytes, read_at};
+use offshoot_os::{FileIdentity, file_identity, file_mode, name_count, next_data, path_bytes, read_at};
 use offshoot_s3::Object;
 use serde::{Deserialize, Serialize};
 use std::fs::{File, Metadata};
@@ -78,7 +79,8 @@ pub fn back_up<'a>(root: &Root, mut states: impl Iterator<Item = &'a SinkState> 
     let Some(backup) = backup.as_mut().filter(|_| rolls || states.any(is_local)) else { return Ok(()) };
     backup.index.begin()?;
     let [lasting, passing] = std::array::from_fn(|_| PackWriter::new(backup.packs.clone()));
-    let mut scan = Scan { root, rolls, index: &backup.index, lasting, passing, changes: Vec::new(), entries: 0 };
+    let tree = OwnedTree::new(root.base());
+    let mut scan = Scan { root, tree, rolls, index: &backup.index, lasting, passing, changes: Vec::new(), entries: 0 };
     scan.run().and_then(|()| scan.finish()).inspect_err(|_| _ = backup.index.roll_back())
 }
 
@@ -92,6 +94,7 @@ pub fn remove_unused_packs(root: &Root) {
 
 struct Scan<'a> {
     root: &'a Root,
+    tree: OwnedTree,
     /// Whether there may be new outputs that only their labels tell from other files.
     rolls: bool,
     index: &'a Index,
@@ -139,12 +142,14 @@ impl Scan<'_> {
         let mut folders = vec![PathBuf::new()];
         while let Some(folder) = folders.pop() {
             let place = root.base().join(&folder);
-            for entry in found(place.read_dir()).cant("back up", &place)?.into_iter().flatten() {
+            for entry in found(self.tree.read(&place, Path::read_dir)).cant("back up", &place)?.into_iter().flatten() {
                 let entry = entry.cant("back up", &place)?;
                 let (name, path) = (folder.join(entry.file_name()), entry.path());
-                let has_label = || self.rolls && !matches!(Label::read(root.run_id, &path), Ok(None));
+                let has_label = || self.rolls && !matches!(self.label_of(&path), Ok(None));
                 let lasts = || name.to_string_lossy().contains(&staging_mark) || root.footprint.has_written(&path);
-                match found(entry.file_type()).cant("back up", &path)? {
+                match found(entry.file_type().or_else(|_| Ok(self.tree.look(&path)?.file_type())))
+                    .cant("back up", &path)?
+                {
                     Some(kind) if kind.is_dir() => folders.push(name),
                     Some(kind) if kind.is_symlink() || lasts() => self.visit(&name, &path, true)?,
                     Some(_) if self.index.item(&name)?.is_some() || has_label() => self.visit(&name, &path, false)?,
@@ -159,21 +164,28 @@ impl Scan<'_> {
     /// Passes over what has gone since it was listed.
     fn visit(&mut self, name: &Path, path: &Path, lasts: bool) -> Result<()> {
         let looked_ns = now_ns();
-        let Some(metadata) = found(path.symlink_metadata()).cant("back up", path)? else { return Ok(()) };
+        let Some(metadata) = found(self.tree.look(path)).cant("back up", path)? else { return Ok(()) };
         let content = if metadata.is_dir() {
             Some(Content::Folder)
         } else if metadata.is_symlink() {
-            found(path.read_link()).cant("back up", path)?.map(|target| Content::Link(path_bytes(&target).into()))
+            found(self.tree.read(path, Path::read_link))
+                .cant("back up", path)?
+                .map(|target| Content::Link(path_bytes(&target).into()))
         } else {
             self.save_file(path, &metadata, looked_ns, lasts)?.map(Content::File)
         };
         let Some(content) = content else { return Ok(()) };
         let (mode, modified_ns) = (file_mode(&metadata), file_identity(&metadata).modified_ns);
-        let item = Item { content, mode, modified_ns, label: offshoot_os::label(path).ok().flatten() };
+        let label = self.tree.read(path, offshoot_os::label).ok().flatten();
+        let item = Item { content, mode, modified_ns, label };
         match self.index.item(name)? {
             Some(known) if known == item => self.index.confirm(name),
             _ => self.note(Change::Put(path_bytes(name).into(), item)),
         }
+    }
+
+    fn label_of(&self, path: &Path) -> std::io::Result<Option<Label>> {
+        self.tree.read(path, |path| Label::read(self.root.run_id, path))
     }
 
     /// Gives the file's number.
@@ -189,13 +201,13 @@ impl Scan<'_> {
         };
         let mut seen = before.unwrap_or_else(|| Seen::unread(offshoot_os::random_id()));
         if seen.version != Some(version) {
-            let label = Label::read(self.root.run_id, path).ok().flatten();
-            let Some(opened) = found(File::open(path)).cant("back up", path)? else { return Ok(None) };
+            let label = self.label_of(path).ok().flatten();
+            let Some(opened) = found(self.tree.read(path, offshoot_os::open_plain)).cant("back up", path)? else {
+                return Ok(None);
+            };
             let fixed = seen.label.zip(label).filter(|(old, new)| old.owner == new.owner);
             let fixed_len = fixed.map_or(0, |(old, new)| old.acknowledged.min(new.acknowledged).min(size));
-            self.save_bytes(seen.file, (fixed_len, size), lasts, |at, len| {
-                read_at(&opened, at, len).cant("back up", path)
-            })?;
+            self.save_bytes(seen.file, (fixed_len, size), lasts, (&opened, path))?;
             seen.version = (changed_ns + CLOCK_TICK_NS_MAX < looked_ns).then_some(version);
             seen.label = label;
         }
@@ -209,8 +221,9 @@ impl Scan<'_> {
         file: u64,
         (fixed_len, len): (u64, u64),
         lasts: bool,
-        read: impl Fn(u64, usize) -> Result<Vec<u8>>,
+        (opened, path): (&File, &Path),
     ) -> Result<()> {
+        let read = |at, len| read_at(opened, at, len).cant("back up", path);
         let (old, mut offset, mut kept, mut added) = (self.index.extents(file)?, 0, 0, Vec::new());
         for extent in &old {
             let end = offset + u64::from(extent.len);
@@ -220,10 +233,12 @@ impl Scan<'_> {
             (offset, kept) = (end, kept + 1);
         }
         while offset < len
-            && let bytes = read(offset, (len - offset).min(PACK_BYTES as u64) as usize)?
+            && let data = next_data(opened, offset, len)
+            && let end = if data.start > offset { data.start } else { data.end }
+            && let bytes = read(offset, (end - offset).min(PACK_BYTES as u64) as usize)?
             && !bytes.is_empty()
         {
-            added.push(if lasts { &mut self.lasting } else { &mut self.passing }.add(&bytes)?);
+            added.push(if lasts { &mut self.lasting } else { &mut self.passing }.add(&bytes, data.start > offset)?);
             offset += bytes.len() as u64;
         }
         if kept < old.len() || !added.is_empty() {

@@ -65,9 +65,9 @@ impl PackWriter {
     }
 
     /// Takes up to [`PACK_BYTES`].
-    pub fn add(&mut self, bytes: &[u8]) -> Result<Extent> {
+    pub fn add(&mut self, bytes: &[u8], was_hole: bool) -> Result<Extent> {
         let hole = Extent { pack: None, start: 0, len: bytes.len() as u32, hash: hash(bytes) };
-        if bytes.len() == PACK_BYTES && bytes.iter().all(|byte| *byte == 0) {
+        if (was_hole || bytes.len() == PACK_BYTES) && bytes.iter().all(|byte| *byte == 0) {
             return Ok(hole);
         }
         if self.bytes.len() + bytes.len() > PACK_BYTES {

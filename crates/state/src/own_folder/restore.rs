@@ -98,7 +98,11 @@ fn make_way(path: &Path, item: &Item, extents: &[Extent]) -> io::Result<bool> {
 
 /// Nothing that is restored is synced, so a power loss may have left a file with its size and without its bytes.
 fn has_bytes(path: &Path, extents: &[Extent]) -> io::Result<bool> {
-    let (opened, mut offset) = (File::open(path)?, 0);
+    let (opened, mut offset) = match File::open(path) {
+        // Its mode shuts its owner out, so it is fetched again.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
+        opened => (opened?, 0),
+    };
     for extent in extents {
         if !extent.is_of(&offshoot_os::read_at(&opened, offset, extent.len as usize)?) {
             return Ok(false);

@@ -1,8 +1,9 @@
 //! The blocks that describe an entry.
 
-use crate::files::{BLOCK_BYTES, padding};
-use offshoot_graph::{FileHeader, FileKind, FileTime, Hole};
-use tar::{EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
+use crate::files::padding;
+use offshoot_filetree::map_holes;
+use offshoot_graph::{FileHeader, FileKind, FileTime};
+use tar::{EntryType, Header};
 
 const NAME_FIELD_BYTES: usize = 100;
 /// The start of 2000. Some tools warn of a time of zero.
@@ -39,33 +40,6 @@ pub fn head(file: &FileHeader, same_as: Option<&[u8]>, size: u64, time: Option<F
     }
     let more = if kind == EntryType::GNUSparse { map_holes(&mut header, &file.layout.holes, size) } else { Vec::new() };
     [&blocks[..], sealed(header).as_bytes(), &more].concat()
-}
-
-/// Lists the ranges between the holes in the header, and gives the blocks for those that don't fit.
-fn map_holes(header: &mut Header, holes: &[Hole], body_bytes: u64) -> Vec<u8> {
-    let length = body_bytes + holes.iter().map(|hole| hole.length).sum::<u64>();
-    let starts = [0].into_iter().chain(holes.iter().map(|hole| hole.offset + hole.length));
-    let ends = holes.iter().map(|hole| hole.offset).chain([length]);
-    // An empty range at the end is how a last hole is written.
-    let mut ranges = starts.zip(ends).filter(|&(start, end)| start < end || end == length).peekable();
-    let mut fill = |slots: &mut [GnuSparseHeader]| {
-        for (slot, (start, end)) in slots.iter_mut().zip(&mut ranges) {
-            slot.set_offset(start);
-            slot.set_length(end.saturating_sub(start));
-        }
-        ranges.peek().is_some()
-    };
-    let fields = header.as_gnu_mut().expect("it was made in that form");
-    let (mut has_more, mut blocks) = (fill(&mut fields.sparse), Vec::with_capacity(BLOCK_BYTES));
-    fields.set_real_size(length);
-    fields.set_is_extended(has_more);
-    while has_more {
-        let mut block = GnuExtSparseHeader::new();
-        has_more = fill(block.sparse_mut());
-        block.set_is_extended(has_more);
-        blocks.extend_from_slice(block.as_bytes());
-    }
-    blocks
 }
 
 fn header(kind: EntryType, name: &[u8], target: &[u8], mode: u32, size: u64) -> Header {

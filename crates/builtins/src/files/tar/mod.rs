@@ -279,9 +279,7 @@ impl Stage for Tar {
 
     fn memory(&self, input_bytes: usize) -> Memory {
         let held = self.held.iter().map(|held| held.body.memory(input_bytes));
-        let links = Memory::held(
-            self.clashes.bytes() + self.state.bare_links.bytes() + self.linked_bytes(),
-        );
+        let links = Memory::held(self.clashes.bytes() + self.state.bare_links.bytes() + self.linked_bytes());
         held.chain(self.outgoing.iter().map(|part| part.memory(0))).fold(links, |all, one| all + one)
     }
 
@@ -295,8 +293,9 @@ impl Stage for Tar {
             && self.linked_bytes() <= HELD_BYTES_MAX
             && self.clashes.bytes() <= HELD_BYTES_MAX;
         let more = || (self.more.clone(), self.state.bare_links.archives.clone());
-        (self.held.is_none() && self.compared.is_none() && is_small)
-            .then(|| (Added(self.state.clone()), Added(more()), Added(self.clashes.clone()), Added(self.holders.clone())))
+        (self.held.is_none() && self.compared.is_none() && is_small).then(|| {
+            (Added(self.state.clone()), Added(more()), Added(self.clashes.clone()), Added(self.holders.clone()))
+        })
     }
 
     fn restore(&mut self, (Added(state), Added((more, archives)), Added(clashes), Added(holders)): Self::State) {

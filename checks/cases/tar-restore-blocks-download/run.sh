@@ -1,6 +1,6 @@
 #!/bin/bash
 # A data folder is backed up and restored with plain `tar` while a run waits. It succeeds, but can never be downloaded.
-. "$(dirname "$0")/service.sh"
+. "$(dirname "$0")/../lib.sh"; . "$HERE/service.sh"
 cat > p.flow <<'F'
 treatment main() {
     let saved = sh('''echo built > app''', keep: ["app"]).files | write_files("dist")
@@ -11,7 +11,9 @@ try() {  # PORT FORMAT
     serve "$1"; id=$(submit "$1" p.flow --upload p.flow) || exit 2
     until_ "[ \$(status $1 $id) = waiting ]"; stop $LAST
     tar --format="$2" -cf backup.tar "d$1" && rm -rf "d$1" && tar -xf backup.tar || exit 2
-    serve "$1"; submit "$1" --approve "$id" --download "$2" 2>&1 | tail -n 1
+    # A restored run is stopped until someone resumes it.
+    serve "$1"; until_ "has_ended $1 $id"; submit "$1" --resume "$id" --again output:write > /dev/null || exit 2
+    until_ "[ \$(status $1 $id) = waiting ]"; submit "$1" --approve "$id" --download "$2" 2>&1 | tail -n 1
     [ "$(status "$1" "$id")" = succeeded ] && [ "$(cat "d$1/runs/$id/work/dist/app")" = built ] || exit 2
     [ -s "$2/dist/app" ] && [ -s "$2/receipt" ]
 }
