@@ -41,7 +41,7 @@ The note isn't synced, so a power loss in that moment can leave an entry open to
 
 It was in memory five times over. SQLite's nameless database holds it, since a download needs paths in order, which `Table`
 doesn't give. A short list never reaches the disk. With 12,000 paths of 3.5 KB, a download added 207 MiB to the service's peak
-with local state, and 130 with a bucket. It now adds NUMBERS.
+with local state, and 130 with a bucket. It now adds 7 and 31, in a debug build.
 
 ## Not done
 
