@@ -26,7 +26,7 @@ pub use folders::{Folders, ModeRule, if_settable, saved_folder_mode};
 pub use glob::{Glob, braced_folder, refuse_braces};
 pub use holders::{Holders, group_of};
 pub use holes::{LongestHoles, copy_content, find as find_holes, locate, write_sparse};
-pub use own::{is_own, is_own_name, mark_own, mark_service_data};
+pub use own::{holds_only_mark, is_own, is_own_name, mark_own, mark_service_data};
 pub use owned::OwnedTree;
 pub use pax::{OneLineAttributes, refuse_pax_sparse, take_attribute};
 pub use reader::{Body, Entry, Seen, Sighting, TreeReader, way_between};

@@ -34,7 +34,7 @@ pub struct Args {
 // What only the user can tell. A doc comment would replace the command's own in its help.
 #[derive(clap::Args, Default)]
 pub struct Answers {
-    /// Let this `once` or `live` command run another time, although it has started before. It may be repeated
+    /// Let this `once` or `live` command run another time, or this object be written again. It may be repeated
     #[arg(long, value_name = "NAME")]
     again: Vec<String>,
     /// How many bytes of `stdout` a pipe's reader has got. `resume` asks for it if the run can't know
@@ -130,6 +130,7 @@ pub fn resume(
         Successor::new(state, returned.time_left().or(given.parse()?.timeout), compile)?;
     successor.returns_after = returned.returns_after;
     successor.pipe_reader = offshoot_storage::PipeReader::of(&program, stdout_offset);
+    successor.again.clone_from(&again);
     let is_empty = empty_stdin || briefing.is_some();
     successor.input = offshoot_storage::InputAnswers { is_empty, is_saved: saved_stdin, compares_pipe: compare_stdin };
     // Another root may have ended just before this one had the lock.

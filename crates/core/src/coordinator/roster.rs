@@ -37,6 +37,8 @@ pub(super) struct Member {
     has_had_others: bool,
     /// Whether its parent has been told to take its work back.
     is_given_back: bool,
+    /// The subgraphs with `once` commands that have left it for good.
+    pub deserters: Vec<Path>,
     /// Whether its work has been moved elsewhere on purpose.
     pub is_vacated: bool,
     /// As in [`crate::wire::ToRoot::Release`].
@@ -58,6 +60,7 @@ impl Member {
             subgraph: None,
             has_had_others: false,
             is_given_back: false,
+            deserters: Vec::new(),
             is_vacated: false,
             is_cut_short: false,
             has_had_room_beside: false,
@@ -369,6 +372,11 @@ impl Coordinator {
         self.lineage(engine).any(|member| member.is_given_back)
     }
 
+    /// Whether the step has moved off the engine, which may not have heard yet.
+    pub(super) fn has_deserted(&self, engine: EngineId, step: &Path) -> bool {
+        self.lineage(engine).flat_map(|member| &member.deserters).any(|subgraph| step.starts_with(subgraph))
+    }
+
     /// The engine ends as if it had finished, and its parent asks for another.
     fn postpone(&mut self, engine: EngineId) {
         let reason = "its inputs are far off".into();
@@ -472,6 +480,7 @@ impl Coordinator {
         self.direct(Directive::StopKeeping(engine));
         self.unfreeze(|owner, _| owner == engine);
         self.forget_live_commands_on(engine);
+        self.refund_unanswered_claims(engine);
         let rests = self.dormancy.is_resting(engine);
         if lost.is_none() && !rests {
             self.dormancy.retire_engine(engine);

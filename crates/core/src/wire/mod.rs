@@ -599,6 +599,10 @@ pub(crate) enum ToRoot {
         /// With this it is to carry on a dormant attempt, and the answer is that to [`Self::Spend`].
         thaws: Option<TokenId>,
     },
+    /// The attempt that made this claim is over, and was never let start.
+    Unclaim {
+        id: u64,
+    },
     /// Asks to hear when no `once` command under this path is running, and to let none start until `Unfreeze`.
     Freeze {
         id: u64,
@@ -606,6 +610,16 @@ pub(crate) enum ToRoot {
     },
     Unfreeze {
         id: u64,
+    },
+    /// The subgraph at this path has left a child that stays for other work, and will never come back to it.
+    Deserted {
+        engine: EngineId,
+        path: Path,
+    },
+    /// A step waits for a pool's slot, which an unchecked command upstream of it has.
+    AwaitsUnchecked {
+        follower: String,
+        holder: String,
     },
     /// Asks for what a command that is about to start needs.
     Secrets {
@@ -676,7 +690,7 @@ pub(crate) enum ToRoot {
         path: Path,
         is_saved: bool,
     },
-    /// Asks leave to thaw the token's attempt, or to start another in its place.
+    /// Asks leave to thaw the token's attempt, which keeps that. After [`Self::Withdraw`], it asks to start another in its place.
     Spend {
         id: u64,
         token: TokenId,
@@ -712,7 +726,7 @@ impl ToRoot {
     pub fn climbs_tree(&self) -> bool {
         matches!(self, Self::Started { .. } | Self::Advanced { .. } | Self::Moved { .. } | Self::Release { .. })
             || matches!(self, Self::Freeze { .. } | Self::Unfreeze { .. } | Self::Spend { .. } | Self::Withdraw(_))
-            || matches!(self, Self::Caught { .. })
+            || matches!(self, Self::Caught { .. } | Self::Deserted { .. })
     }
 }
 

@@ -88,36 +88,39 @@ impl Broker {
     }
 
     /// Gives way to another run.
-    pub(super) fn reclaim(&mut self, among: Needs, up_to: Priority) {
+    pub(super) fn reclaim(&mut self, among: Needs, holders: Option<&BTreeSet<EngineId>>, up_to: Priority) {
         let mut gave = false;
-        while self.give_back_unused(&among, |queue| queue.order.len()) {
+        while self.give_back_unused(&among, holders, |queue| queue.order.len()) {
             gave = true;
         }
         if !gave && up_to > Priority::Ahead {
             let all = up_to == Priority::Essential;
-            let victim = self.victim(|_, allocation, _| {
-                is_among(&allocation.want.needs, &among) && (all || allocation.criticality > Criticality::Essential)
+            let victim = self.victim(|engine, allocation, _| {
+                is_among(&allocation.want.needs, &among)
+                    && holders.is_none_or(|it| it.contains(&engine))
+                    && (all || allocation.criticality > Criticality::Essential)
             });
-            if !self.give_back_unused(&among, |queue| if all { 0 } else { queue.essential.len() }) {
+            if !self.give_back_unused(&among, holders, |queue| if all { 0 } else { queue.essential.len() }) {
                 victim.into_iter().for_each(|engine| self.evict(engine));
             }
         }
         self.scarcity.crowded.insert(among, self.now + CROWDED_TIME);
     }
 
-    /// The engine is being drained. If it only waits for a child that isn't coming, it gives its work back: that child's
-    /// host may be waiting for it to end.
+    /// The engine is being drained. If it stands still with no successor coming, and the run waits for an engine that
+    /// isn't coming either, it gives its work back: their host may be waiting for it to end.
     pub fn leaving(&mut self, now: Duration, engine: EngineId) {
         self.tick(now);
-        let is_in_vain = |id: AllocationId| {
-            let Allocation { want, since, .. } = &self.allocations[id];
-            *since + PATIENCE <= self.now && self.stock.kinds.get(&want.needs).is_none_or(|kind| kind.unused() == 0)
+        let Some(own) = self.allocations.of_engine(engine).map(|id| &self.allocations[id]) else { return };
+        let is_none_coming = |needs: &Needs| self.stock.kinds.get(needs).is_none_or(|kind| kind.unused() == 0);
+        let is_in_vain = |it: &Allocation| {
+            it.engine.is_none()
+                && !it.want.optional
+                && it.since + PATIENCE <= self.now
+                && is_none_coming(&it.want.needs)
         };
-        let is_idle = |allocation: &Allocation| !allocation.is_pinned() && self.quiet_at(allocation) <= self.now;
-        if self.allocations.of_engine(engine).is_some_and(|id| is_idle(&self.allocations[id]))
-            && self.allocations.is_stuck(engine)
-            && self.allocations.children(engine).all(is_in_vain)
-        {
+        let is_idle = !own.is_pinned() && self.quiet_at(own) <= self.now;
+        if is_idle && is_none_coming(&own.want.needs) && self.allocations.waiting().any(is_in_vain) {
             self.evict(engine);
         }
     }
@@ -226,8 +229,8 @@ impl Broker {
         let shortage = kind.shortage.clone().filter(|_| kind.count(&[Stage::Queued]) > 0);
         let essential = urgency.criticality == Criticality::Essential;
         if let Some(Shortage { among, .. }) = &shortage
-            && (self.give_back_unused(among, |queue| queue.order.len())
-                || essential && self.give_back_unused(among, |queue| queue.essential.len()))
+            && (self.give_back_unused(among, None, |queue| queue.order.len())
+                || essential && self.give_back_unused(among, None, |queue| queue.essential.len()))
         {
             return RELEASE_TIME;
         }
@@ -268,15 +271,23 @@ impl Broker {
     }
 
     /// Releases one engine that has no subgraph, from a kind that has more of them than `keep`.
-    fn give_back_unused(&mut self, among: &Needs, keep: impl Fn(&Queue) -> usize) -> bool {
-        let mut kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
-        let Some((needs, kind)) = kinds.find(|(needs, kind)| kind.unused() > keep(self.allocations.queue(needs)))
-        else {
-            return false;
-        };
+    fn give_back_unused(
+        &mut self,
+        among: &Needs,
+        holders: Option<&BTreeSet<EngineId>>,
+        keep: impl Fn(&Queue) -> usize,
+    ) -> bool {
+        let kinds = self.stock.kinds.iter_mut().filter(|(needs, _)| is_among(needs, among));
+        let found = kinds.filter(|(needs, kind)| kind.unused() > keep(self.allocations.queue(needs))).find_map(
+            |(needs, kind)| {
+                let mut unused = kind.at(Stage::Idle).iter().chain(kind.at(Stage::Starting));
+                let newest = *unused.rfind(|engine| holders.is_none_or(|it| it.contains(engine)))?;
+                Some((needs, kind, newest))
+            },
+        );
+        let Some((needs, kind, newest)) = found else { return false };
         kind.limit_foresight((kind.unused() - 1).saturating_sub(self.allocations.queue(needs).order.len()));
-        let newest = kind.newest(&[Stage::Starting, Stage::Idle]);
-        newest.into_iter().for_each(|engine| self.stock.release(self.now, engine));
+        self.stock.release(self.now, newest);
         // Its kind may now have to wait behind another.
         self.stale = true;
         true

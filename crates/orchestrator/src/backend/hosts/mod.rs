@@ -4,12 +4,14 @@
 //! and the host lists those that are left when it returns.
 
 mod health;
+mod others;
 mod placement;
 
 use super::{Backend, Key, Launch, Placement, Report, Reports};
 use crate::overview::HostState;
 use crate::protocol::{Reply, Session, Welcome};
 use crate::roots::{RootOffer, RootPlaces, RootReply, RootRequest, RootTicket, choose};
+use crate::survey::Survey;
 use crate::transport::{Reader, Writer, within};
 use health::Trust;
 use offshoot_fleet::EngineId;
@@ -17,7 +19,7 @@ use offshoot_graph::Needs;
 pub(crate) use placement::Offer;
 use placement::{Choice, Fleet, Machine};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -30,6 +32,7 @@ pub(crate) const HOST_SILENCE_MAX: Duration = Duration::from_secs(5);
 pub(crate) const GATHERING_TIME: Duration = Duration::from_secs(3);
 /// Kinds of host, which an autoscaler repeats.
 const OFFERS_REMEMBERED_MAX: usize = 1024;
+const SILENT_REMEMBERED_MAX: usize = 1024;
 /// A host that leaves more unread is disconnected.
 const ORDERS_QUEUED_MAX: usize = 65_536;
 
@@ -53,6 +56,9 @@ pub(crate) struct Join {
     /// It understands [`ToHost::Orphan`].
     #[serde(default)]
     pub orphans: bool,
+    /// As in a [`Survey`].
+    #[serde(default)]
+    pub others: Vec<(Key, Needs)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +78,8 @@ pub(crate) enum FromHost {
     Roots(RootOffer),
     /// The most engines that it may have been sent on this connection. It is sent only if the welcome has `paces`.
     LaunchesMax(u64),
+    /// It is sent when it changes, and only if the welcome has `surveys`.
+    Survey(Survey),
     /// It takes no more engines.
     Leaving,
     Ping,
@@ -93,6 +101,8 @@ struct Table {
     grown_at: Duration,
     /// Whether hosts of new kinds are started on demand.
     autoscaled: bool,
+    /// Those that had engines when they were last heard from, and haven't come back.
+    silent: VecDeque<(HostState, Vec<Key>)>,
 }
 
 struct Host {
@@ -103,25 +113,52 @@ struct Host {
     roots: RootPlaces,
     leaving: bool,
     orphans: bool,
+    others: others::Others,
     orders: mpsc::Sender<ToHost>,
 }
 
-impl Hosts {
-    pub fn new(reports: Reports, autoscaled: bool) -> Self {
-        let (hosts, connections, locations, offers, grown_at) = Default::default();
-        let table =
-            Table { hosts, connections, locations, reports, born: Instant::now(), offers, grown_at, autoscaled };
-        Self(Arc::new(Mutex::new(table)))
-    }
-
-    /// Each with its engines.
-    pub fn list(&self) -> Vec<(HostState, Vec<Key>)> {
-        let table = self.0.lock().unwrap();
+impl Host {
+    fn describe(&self, state: &str) -> HostState {
         let named = |amounts, roots| {
             let names = ["engines", "cpus", "memory", "disk", "gpus"].map(String::from);
             names.into_iter().zip(amounts).chain([("roots".into(), roots)]).collect()
         };
-        let describe = |Host { machine, roots, leaving, version, releases, .. }: &Host| {
+        let Offer { name, tags, os, arch, amounts, .. } = self.machine.offer.clone();
+        HostState {
+            name,
+            state: state.into(),
+            version: self.version.clone(),
+            releases: self.releases.clone(),
+            tags,
+            os,
+            arch,
+            offered: named(amounts, self.roots.offer.places),
+            reserved: named(self.machine.used, self.roots.offer.places - self.roots.free()),
+        }
+    }
+}
+
+impl Hosts {
+    pub fn new(reports: Reports, autoscaled: bool) -> Self {
+        let (hosts, connections, locations, offers, grown_at, silent) = Default::default();
+        let table = Table {
+            hosts,
+            connections,
+            locations,
+            reports,
+            born: Instant::now(),
+            offers,
+            grown_at,
+            autoscaled,
+            silent,
+        };
+        Self(Arc::new(Mutex::new(table)))
+    }
+
+    /// Each with its engines, also those that have fallen silent.
+    pub fn list(&self) -> Vec<(HostState, Vec<Key>)> {
+        let table = self.0.lock().unwrap();
+        let describe = |host @ Host { machine, leaving, .. }: &Host| {
             let state = match machine.health.trust(table.born.elapsed()) {
                 _ if *leaving => "leaving",
                 _ if machine.health.is_troubled() => "failing",
@@ -129,21 +166,9 @@ impl Hosts {
                 Trust::Sound => "ready",
                 Trust::Slow | Trust::Failing => "slow",
             };
-            let Offer { name, tags, os, arch, amounts, .. } = machine.offer.clone();
-            let state = HostState {
-                name,
-                state: state.into(),
-                version: version.clone(),
-                releases: releases.clone(),
-                tags,
-                os,
-                arch,
-                offered: named(amounts, roots.offer.places),
-                reserved: named(machine.used, roots.offer.places - roots.free()),
-            };
-            (state, machine.engines().collect())
+            (host.describe(state), host.own_engines().collect())
         };
-        table.hosts.values().map(describe).collect()
+        table.hosts.values().map(describe).chain(table.silent.iter().cloned()).collect()
     }
 
     pub fn place_root(&self, RootRequest { version, is_isolated, prefers_steady, ticket }: RootRequest) -> RootReply {
@@ -184,7 +209,7 @@ impl Hosts {
             }
         };
         let write = async {
-            writer.send(&[Reply::Welcome(Welcome { paces: true, ..Welcome::default() })]).await?;
+            writer.send(&[Reply::Welcome(Welcome { paces: true, surveys: true, ..Welcome::default() })]).await?;
             writer.forward(&mut orders).await
         };
         let outcome = tokio::select! {
@@ -201,6 +226,7 @@ impl Table {
         if let Some((&old, _)) = self.hosts.iter().find(|(_, host)| host.agent == join.agent) {
             self.remove(old);
         }
+        self.silent.retain(|(host, _)| host.name != join.offer.name);
         self.connections += 1;
         let kind = Offer { name: String::new(), ..join.offer.clone() };
         if !self.offers.contains(&kind) {
@@ -225,9 +251,11 @@ impl Table {
                 roots: RootPlaces::default(),
                 leaving: false,
                 orphans: join.orphans,
+                others: join.others.into(),
                 orders,
             },
         );
+        self.count_others();
         self.report(Report::Room);
         self.connections
     }
@@ -235,10 +263,16 @@ impl Table {
     fn remove(&mut self, id: u64) {
         let Some(host) = self.hosts.remove(&id) else { return };
         // An agent that has restarted may have joined again, with the same engines.
-        for key in host.machine.engines().filter(|key| self.locations.get(key) == Some(&id)).collect::<Vec<_>>() {
+        let engines = Vec::from_iter(host.machine.engines().filter(|key| self.locations.get(key) == Some(&id)));
+        if !engines.is_empty() {
+            self.silent.drain(..self.silent.len().saturating_sub(SILENT_REMEMBERED_MAX));
+            self.silent.push_back((host.describe(HostState::SILENT), engines.clone()));
+        }
+        for key in engines {
             self.locations.remove(&key);
             self.report(Report::Unaccounted { key, reason: format!("host {:?} went away", host.machine.offer.name) });
         }
+        self.count_others();
         // What was queued for this host may now fit nowhere.
         self.report(Report::Room);
     }
@@ -256,9 +290,10 @@ impl Table {
             FromHost::Leaving => {
                 host.leaving = true;
                 let reason = format!("host {:?} is leaving", host.machine.offer.name);
-                for key in host.machine.engines() {
+                for key in host.own_engines() {
                     _ = self.reports.send(Report::Unaccounted { key, reason: reason.clone() });
                 }
+                self.count_others();
             }
             // A host speaks only for its own engines.
             FromHost::Report(
@@ -287,6 +322,14 @@ impl Table {
                 host.machine.starts.limit = Some(limit);
                 self.report(Report::Room);
             }
+            FromHost::Survey(Survey { others, disk }) => {
+                let kind = Offer { name: String::new(), ..host.machine.offer.clone() };
+                self.offers.iter_mut().filter(|it| **it == kind).for_each(|it| it.set_disk(disk));
+                host.machine.set_disk(disk);
+                host.others.reported = others;
+                self.count_others();
+                self.report(Report::Room);
+            }
             FromHost::Roots(offer) => host.roots.offer = offer,
         }
     }
@@ -300,11 +343,11 @@ impl Table {
         Some(&mut self.hosts.get_mut(self.locations.get(&key)?)?.machine)
     }
 
-    /// It is for good if the fleet has gathered, and has never had such a host.
-    fn refusal(&self, needs: &Needs) -> Placement {
+    /// It is for good if the fleet has gathered, and has had no such host since before the run was accepted.
+    fn refusal(&self, Launch { needs, is_inherited, .. }: &Launch) -> Placement {
         let Fleet { now, hosts, .. } = self.fleet();
         let is_unheard_of = !self.offers.is_empty() && !self.offers.iter().any(|offer| offer.suits(needs));
-        let permanent = is_unheard_of && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
+        let permanent = is_unheard_of && !is_inherited && !self.autoscaled && now >= self.grown_at + GATHERING_TIME;
         let mut reason = match hosts.len() {
             0 => "no host has joined the orchestrator".to_owned(),
             count => format!("no host has what it needs, of the {count} that have joined"),
@@ -346,7 +389,7 @@ impl Backend for Hosts {
                     format!("no host that would do has Offshoot {}, as its own or in --releases", launch.version);
                 return Placement::Refused { reason, permanent: false };
             }
-            Choice::Unsuited => return table.refusal(&launch.needs),
+            Choice::Unsuited => return table.refusal(launch),
         };
         let begins_at = fleet.now + launch.delay;
         table.locations.insert(launch.key, id);
@@ -405,6 +448,10 @@ impl Backend for Hosts {
 
     fn each_would_make_room(&self, needs: &Needs) -> Option<BTreeSet<Key>> {
         self.0.lock().unwrap().fleet().each_would_make_room(needs)
+    }
+
+    fn worth_ending(&self, needs: &Needs, is_essential: bool) -> Option<BTreeSet<Key>> {
+        Some(self.0.lock().unwrap().fleet().worth_ending(needs, is_essential))
     }
 
     fn note_offer(&mut self, key: Key) {
