@@ -58,7 +58,7 @@ impl Index {
             }
             Ok(true)
         };
-        self.end.log == to || manifest::visit(manifest, &mut self.end, to.len, note).is_ok() && self.end.log == to
+        manifest::visit(manifest, &mut self.end, to.len, note).is_ok() && self.end.log == to
     }
 }
 
