@@ -14,7 +14,7 @@ killed or paused parent.
 - No story struck between a claim or a spend and its answer.
 
 `stories/frozen_once.rs` now draws programs with deployments on pools, beside replays, earlier stages, readers and long rivals. It strikes only
-when all are protected, up to twice in a row, and excuses nothing. On the old code its first form lost a command in dozens of the 182 programs that compiled.
+when all are protected, up to twice in a row, and excuses nothing. On the old code its first form failed in 65 of the 182 programs that compiled.
 
 ## The rules
 
@@ -33,17 +33,17 @@ when all are protected, up to twice in a row, and excuses nothing. On the old co
 
 | After | Generator: failed seeds | Real processes: runs that lost one |
 |---|---|---|
-| Nothing | Dozens of 182 | 23 of 60 |
+| Nothing | 65 of 182, a few by a hang that the test itself caused | 23 of 60 |
 | Asking for the runner at any size, and displacing | 10 of 300 | |
 | Holding new claims and early wants | 3 of 300 | |
 | Slots for feeders | 0 of 2,000 | 7 of 71, all with few places |
 | Second faults and pooled parents were added to the generator | 1 of 1,500 | |
-| Keeping tokens and places, and a silent runner's tokens | 0 of 1,500 | 5 of 110, and 2 of 179 with no limit on places |
+| Keeping tokens and places, and a silent runner's tokens | 0 of 1,500 | 7 of 125, and 2 of 179 with no limit on places |
 
 Only the first of those was planned. The generator found the second and third, and real processes showed that the orchestrator gave a
 frozen command's place to its own run.
 
-Three of those five had [no place but the frozen commands'](bugs/frozen-once-fills-every-place.md). In one, the root died with a claim for a command that had yet
+Five of those seven had [no place but the frozen commands'](bugs/frozen-once-fills-every-place.md). In one, the root died with a claim for a command that had yet
 to start. The other, and the last two, are [untraced](bugs/once-lost-just-after-start.md). The machine had a load of 90 to 160 on 32 cores.
 
 ## Options that were dropped, on paper
