@@ -116,9 +116,19 @@ fn a_pinned_engine_is_never_given_back() {
         }
         story.queue(item(4, early, 0));
         assert_eq!(story.wait(10), Vec::from_iter((!pinned).then_some(Decision::Evict { engine: deploy })));
-        let reclaimed = story.notice(Notice::Reclaim { among: Needs::default(), up_to: Priority::Essential });
+        let reclaimed =
+            story.notice(Notice::Reclaim { among: Needs::default(), up_to: Priority::Essential, holders: None });
         assert_eq!(reclaimed, [Decision::Evict { engine: early }]);
     }
+}
+
+#[test]
+fn only_an_engine_that_would_help_is_given_back() {
+    let mut story = Story::new();
+    let (early, _late) = (story.place(item(1, ROOT, 0)), story.place(item(2, ROOT, 1)));
+    let reclaim = |up_to| Notice::Reclaim { among: Needs::default(), up_to, holders: Some([early].into()) };
+    assert_eq!(story.notice(reclaim(Priority::Wanted)), []);
+    assert_eq!(story.notice(reclaim(Priority::Essential)), [Decision::Evict { engine: early }]);
 }
 
 #[test]
