@@ -23,3 +23,4 @@ Group: 16
   acknowledged bytes can't be counted. A first try went by each body's own pace, and still resent the short last part, which fitted into the buffers whole.
 - **Cost.** While some upload goes at under 256 KiB/s, a write to a silent store is waited for up to two minutes longer at each try.
 - **Test.** `a_body_may_leave_as_slowly_as_any_other_that_is_under_way` in `crates/s3/src/uplink.rs`. The trial at 1 Mbit/s, which takes two minutes, then passed twice.
+- **What is left.** [slowest-uplink-called-silent](slowest-uplink-called-silent.md).
