@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { cancel, folder, photograph, see, submit, submitText, withPage } from "./harness.js";
+import { cancel, folder, photograph, see, service, submit, submitText, token, withPage } from "./harness.js";
 
 test("a failed step shows its last line and its host, and a new run has the changed parameters", async () => {
   const program = `treatment main(code: Int, word: String, key: Secret, lines: Int = 1, end: String = "end") {
@@ -86,8 +86,12 @@ test("a step's failed tests are named, though another step ran after it", async 
 test("the time of a run that is cancelled as it waits for an approval has that wait, which wasn't in the queue", async () => {
   await withPage(submitText("unanswered", `treatment main() { approval("go") }`), async (page) => {
     await see(page, ".heading .badge", "waiting");
+    const cancelledAfter = Date.now() / 1000;
     await cancel(page);
-    await see(page, ".facts", /Last in the queue0 msTook[^a-z]*[ms].* with waits/);
+    await see(page, ".facts", /Last in the queue[\d.]+ m?sTook[^a-z]*[ms].* with waits/);
+    const id = page.url().match(/run=([0-9a-f]+)/)?.[1];
+    const answer = await fetch(`${service}/v1/runs/${id}`, { headers: { authorization: `Bearer ${token}` } });
+    assert.ok((await answer.json()).queued_at >= cancelledAfter);
   });
 });
 
