@@ -1,9 +1,8 @@
 # changed-inputs-are-miscounted
 
-Status: open
+Status: fixed
 Class: C
 Group: 15
-Summary: A step with `cache_folders` has two inputs, and one is edited. Its log says that more than one differs, or even more than it has.
 
 - **Found by** a model, on 0.5.0. The cause is from reading unless it says otherwise, and paths are below `crates/`.
 - **Harm:** Misleading message
@@ -11,5 +10,5 @@ Summary: A step with `cache_folders` has two inputs, and one is edited. Its log 
 - **Showed:** 2 of 2; once "3 of the inputs differ" for a step with two files
 - **0.4.0:** Yes
 - **Cause:** `crates/folders/src/visit.rs:321,350` prints the length of `changed`, which is more than the edited inputs
-- **Fix to try:** Count only inputs whose content differs
-- **Test.** `checks/open-bugs/tests/changed-inputs-are-miscounted`.
+- **Fix.** It counts the files and links that differ, and not all that are dated anew.
+- **Test.** `checks/cases/changed-inputs-are-miscounted`.

@@ -20,14 +20,19 @@ pub struct Clock {
 /// The inputs that must be dated now. With no `earlier` to compare with, that is all. One that came with a later time than a
 /// file which differs must stay the later, or `make` would take that file for up to date.
 pub fn changed(inputs: &Tree, earlier: Option<&Tree>) -> BTreeSet<Bytes> {
-    let differs = |(path, input): &(&Bytes, &Entry)| {
-        earlier
-            .and_then(|it| it.get(path))
-            .is_none_or(|then| (&then.content, then.mode) != (&input.content, input.mode))
-    };
+    let first = edited(inputs, earlier).map(|input| input.time).min().unwrap_or(i64::MAX);
+    let is_changed = |(path, input): &(&Bytes, &Entry)| input.time > first || differs(path, input, earlier);
+    inputs.iter().filter(is_changed).map(|(path, _)| path.clone()).collect()
+}
+
+/// The files and links that differ.
+pub fn edited<'a>(inputs: &'a Tree, earlier: Option<&Tree>) -> impl Iterator<Item = &'a Entry> {
     let files = inputs.iter().filter(|(_, input)| input.content != Content::Folder);
-    let first = files.filter(differs).map(|(_, input)| input.time).min().unwrap_or(i64::MAX);
-    inputs.iter().filter(|input| input.1.time > first || differs(input)).map(|(path, _)| path.clone()).collect()
+    files.filter(move |(path, input)| differs(path, input, earlier)).map(|(_, input)| input)
+}
+
+fn differs(path: &Bytes, input: &Entry, earlier: Option<&Tree>) -> bool {
+    earlier.and_then(|it| it.get(path)).is_none_or(|then| (&then.content, then.mode) != (&input.content, input.mode))
 }
 
 /// The inputs that will be dated before one which came with the same time. Moving them up would rebuild all of a checkout.

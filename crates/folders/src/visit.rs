@@ -321,11 +321,11 @@ impl Visit {
         let untied = dating::untied(inputs, &changed, &earlier);
         let start = dating::earliest_start(inputs, &changed, [&earlier, &whole], self.slot.clock()?);
         dating::date(inputs, &changed, &earlier, &mut whole, self.slot.await_time(start)?);
-        let changes = changed.len();
+        let (has_changes, edits) = (!changed.is_empty(), dating::edited(inputs, Some(&earlier)).count());
         drop(changed);
 
         let mut wanted = products.withheld_from(&whole, inputs, false);
-        let mut expected = Expected::all(&made, inputs, &wanted, changes > 0);
+        let mut expected = Expected::all(&made, inputs, &wanted, has_changes);
         drop(made);
         if !self.wish.command.can_run_again && !expected.is_empty() {
             objection.get_or_insert("it can't run again if it leaves out a file that it is to give".into());
@@ -350,7 +350,7 @@ impl Visit {
         let how = match (objection, novelty) {
             (Some(why), _) => format!("all but the dependencies start empty, since {why}"),
             (_, Some(why)) => format!("all inputs are dated now, since {why}"),
-            _ => format!("{changes} of the inputs differ from the nearest version{scope}"),
+            _ => format!("{edits} of the inputs differ from the nearest version{scope}"),
         };
         let (bytes, fetched) = (wanted.bytes(), carrier.moved_bytes.into_inner());
         let report = format!("{how}. {bytes} bytes are back, for {fetched} fetched");

@@ -14,7 +14,7 @@ pub struct Command {
     pub secrets: Vec<(String, Bytes)>,
     /// Whether it has `stdin` or `pipes`, which can't be compared before it starts.
     pub has_streams: bool,
-    /// The names of those `pipes` in its working folder.
+    /// The names of its `pipes` and `output_pipes` in its working folder.
     pub pipes: Vec<String>,
     pub can_run_again: bool,
     pub emits: bool,

@@ -39,7 +39,7 @@ fn describe(spec: &CommandSpec, locale: &offshoot_os::Locale, has_container: boo
         hash: blake3::hash(&postcard::to_stdvec(&run).expect("plain data")).into(),
         secrets: variables.filter(|(_, value)| !value.is_empty() && spec.secrets.contains(value)).cloned().collect(),
         has_streams: spec.stdin || !spec.pipes.is_empty(),
-        pipes: spec.pipes.clone(),
+        pipes: spec.pipes.iter().chain(&spec.output_pipes).cloned().collect(),
         emits: !spec.emit.is_empty(),
         has_container,
         ambiguity: match () {
