@@ -61,6 +61,10 @@ impl Queue {
             {
                 return Ok(());
             }
+            match reports::check_not_removed(&term.state, false) {
+                Err(Error::Conflict(_)) => return Ok(()),
+                checked => checked?,
+            }
             reports::after_root(&folder, &term.state, false)?;
             close_series(&term, &tenure, &outcome, traces.incarnation)
         })

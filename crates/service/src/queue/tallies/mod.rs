@@ -169,7 +169,7 @@ impl Reading {
         // The state of a run that was taken over has endings that were another run's.
         let is_taken_over = row.term_in_store().is_some() && !row.run.state.ends_with(&row.run.id);
         let (run, mut events) = (&row.run, Events::from(self.offset));
-        let (mut is_inherited, mut added, mut may_close) = (false, Vec::new(), row.terms > 0);
+        let (mut is_inherited, mut added, mut may_close) = (false, Vec::new(), true);
         let outcome = loop {
             if self.offset > self.began_at_offset + READ_BYTES_MAX && !is_inherited {
                 self.pause = Some(Duration::ZERO);
@@ -179,7 +179,7 @@ impl Reading {
             let next = match next {
                 Ok(next) if !next.is_empty() => next,
                 // A run stays due until it has been read, so this is tried until the store is back.
-                Ok(_) if (self.tally.is_open || self.offset == 0) && std::mem::take(&mut may_close) => {
+                Ok(_) if self.tally.is_open && std::mem::take(&mut may_close) => {
                     match queue.close_reports_late(&row).await {
                         Ok(()) => continue,
                         failed => break failed,
