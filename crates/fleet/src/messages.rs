@@ -111,6 +111,8 @@ pub enum DormancyOrder {
     Wake { engine: EngineId, runner: RunnerId },
     /// Any engine will do now in place of the runner that is to be woken as this one, so that may lose its place.
     Relent { engine: EngineId },
+    /// Of the earlier roots' runners, only these have a command that may not start again, and that this root could thaw.
+    Inherit { runners: Vec<RunnerId> },
     /// Ends the process, with all that is frozen there.
     Discard { runner: RunnerId },
 }

@@ -116,6 +116,7 @@ impl Client {
             spared: BTreeMap::new(),
             calls: BTreeMap::new(),
             unquiet: None,
+            inherit: None,
         };
         let task = runtime.spawn(task.run()).abort_handle();
         Ok(Self { orders, grace, heard_closing, images, task })
@@ -173,6 +174,8 @@ struct Task {
     calls: BTreeMap<EngineId, (RunnerId, bool)>,
     /// The roots of a `Quiesce` that has had no answer.
     unquiet: Option<Vec<offshoot_fleet::RootName>>,
+    /// A [`Request::Inherit`], until it goes ahead of other requests.
+    inherit: Option<Request>,
     welcomed: bool,
     welcome: Welcome,
     images: watch::Sender<Result<ImageUse, (String, bool)>>,
@@ -182,7 +185,13 @@ struct Task {
 impl Task {
     async fn run(mut self) {
         // A run that never wants an engine never connects.
-        let Some(Some(first)) = self.orders.recv().await else { return };
+        let first = loop {
+            match self.orders.recv().await.flatten() {
+                Some(Order::Dormancy(order @ DormancyOrder::Inherit { .. })) => _ = self.follow(order),
+                Some(first) => break first,
+                None => return,
+            }
+        };
         let mut backlog = vec![Some(first)];
         let mut failures = 0u32;
         loop {
@@ -274,8 +283,9 @@ impl Task {
             if !orders.is_empty() {
                 // The answer to `Close` may be long in coming, so a ping goes first.
                 let ping = orders.iter().any(Option::is_none).then_some(Request::Ping);
-                let requests: Vec<_> =
+                let mut requests: Vec<_> =
                     ping.into_iter().chain(orders.drain(..).filter_map(|order| self.request(order))).collect();
+                requests.splice(..0, self.inherit.take().filter(|_| self.welcome.inherits));
                 for (engine, _) in self.calls.extract_if(.., |_, _| !self.welcome.dormancy) {
                     let reason = "the orchestrator keeps no dormant engines".to_owned();
                     (self.on_notice)(Notice::Refused { engine, reason, permanent: false });
@@ -373,6 +383,10 @@ impl Task {
                 let (runner, relents) = self.calls.get_mut(&engine)?;
                 *relents = true;
                 Some(Request::Wake { engine, runner: *runner, relents: true })
+            }
+            DormancyOrder::Inherit { runners } => {
+                self.inherit = Some(Request::Inherit { runners });
+                None
             }
             DormancyOrder::Discard { runner } => Some(Request::Discard { runner }),
         }

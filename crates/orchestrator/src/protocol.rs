@@ -173,6 +173,10 @@ pub enum Request {
     Discard {
         runner: RunnerId,
     },
+    /// As [`offshoot_fleet::DormancyOrder::Inherit`]. It is sent once, and only if the welcome has `inherits`.
+    Inherit {
+        runners: Vec<RunnerId>,
+    },
     /// As [`offshoot_fleet::Order::Quiesce`]. It is sent on each connection whose welcome has `quiesces`, until answered.
     Quiesce {
         sessions: Vec<Session>,
@@ -209,6 +213,7 @@ pub struct Welcome {
     pub shuns: bool,
     pub offers: bool,
     pub quiesces: bool,
+    pub inherits: bool,
     /// For a host.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub paces: bool,
@@ -291,6 +296,7 @@ impl Reply {
         shuns: false,
         offers: false,
         quiesces: false,
+        inherits: false,
         paces: false,
         surveys: false,
     });

@@ -7,6 +7,7 @@
 
 use super::{Coordinator, Directive, Stage};
 use crate::checkpoints::{Keepsake, Path, Seams, Token, without_keys};
+use crate::plan::Contents;
 use crate::wire::FromRoot;
 use crate::wire::journal::{Entry, encode};
 use crate::{Action, DORMANCY_MAX, EngineId, JournalOrder, Kept, Peer, Status, Time, TokenId};
@@ -215,6 +216,12 @@ impl Coordinator {
         ));
         if self.settings.is_state_a_copy {
             self.spend_all_tokens();
+        }
+        if self.plans[&0].own_steps().any(|step| step.contents.has(Contents::ONCE)) {
+            let places = BTreeSet::from_iter(self.once.unfinished.keys().map(|it| without_keys(it)));
+            let is_needed = |runner: &Runner| runner.tokens.values().any(|it| places.contains(&it.token.place));
+            let runners = self.dormancy.runners.iter().filter(|(_, it)| is_needed(it)).map(|(&id, _)| id).collect();
+            self.order_dormancy(DormancyOrder::Inherit { runners });
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Dormancy {
     relented: BTreeSet<Key>,
     /// The engines that are to be ended if they fall dormant.
     unwanted: BTreeSet<Key>,
+    /// For each root that has said so: the only runners of earlier roots that it can't do without.
+    inherited: BTreeMap<Session, BTreeSet<RunnerId>>,
     /// The id of each run that has one, with each of its roots.
     roots: BTreeMap<String, BTreeSet<Session>>,
     /// No runner is overdue before this, and no call is due another look.
@@ -58,7 +60,9 @@ impl<B: Backend> Scheduler<B> {
         if roots.get_mut(&run.id).is_some_and(|sessions| sessions.remove(&session) && sessions.is_empty()) {
             roots.remove(&run.id);
         }
-        if !id.is_empty() {
+        if id.is_empty() {
+            self.dormancy.inherited.remove(&session);
+        } else {
             roots.entry(id.clone()).or_default().insert(session);
         }
         run.id = id;
@@ -204,6 +208,23 @@ impl<B: Backend> Scheduler<B> {
         self.postings.push_back((machine, Posting { engine, bootstrap, badge: self.badge(session, runner, machine) }));
     }
 
+    pub(super) fn inherit(&mut self, session: Session, runners: Vec<RunnerId>) {
+        if self.runs.get(&session).is_some_and(|run| !run.id.is_empty()) {
+            self.dormancy.inherited.insert(session, runners.into_iter().collect());
+            self.changed = true;
+        }
+    }
+
+    /// A runner can't tell whether its tokens reached the journal before its root died. That root's successor can.
+    fn is_disowned_by(&self, session: Session, key: Key, runner: &Runner) -> bool {
+        let (Some(inherited), Some(id)) = (self.dormancy.inherited.get(&session), self.held(key).runner) else {
+            return false;
+        };
+        self.is_run_of(session, runner)
+            && self.runs[&key.session].born_ms < self.runs[&session].born_ms
+            && !inherited.contains(&id)
+    }
+
     pub(super) fn discard(&mut self, session: Session, runner: RunnerId) {
         self.find_runner(session, runner).into_iter().for_each(|key| self.end_once_dormant(key));
     }
@@ -259,7 +280,8 @@ impl<B: Backend> Scheduler<B> {
         if self.evicted.iter().copied().any(is_in_the_way) {
             return true;
         }
-        let victims = self.dormancy.runners.iter().filter(|(_, runner)| !runner.is_irreplaceable);
+        let may_go = |key: Key, runner: &Runner| !runner.is_irreplaceable || self.is_disowned_by(session, key, runner);
+        let victims = self.dormancy.runners.iter().filter(|&(&key, runner)| may_go(key, runner));
         let is_awaited = |key: Key, runner: &Runner| {
             self.call_for(key).is_some_and(|call| runner.has_reported || !self.dormancy.relented.contains(&call))
         };

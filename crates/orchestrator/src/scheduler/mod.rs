@@ -354,6 +354,7 @@ impl<B: Backend> Scheduler<B> {
                     self.wake(now, Key { session, engine }, runner);
                 }
             }
+            Request::Inherit { runners } => self.inherit(session, runners),
             Request::Discard { runner } => self.discard(session, runner),
             Request::Noted { engine } => {
                 let key = Key { session, engine };

@@ -214,6 +214,7 @@ impl<B: Backend> Server<B> {
                         shuns: true,
                         offers: true,
                         quiesces: true,
+                        inherits: true,
                         ..Welcome::default()
                     };
                     _ = replies.try_send(Reply::Welcome(welcome));

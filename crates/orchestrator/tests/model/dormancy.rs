@@ -124,6 +124,21 @@ fn it_keeps_its_place_for_a_command_that_may_not_start_again() {
 }
 
 #[test]
+fn it_gives_way_to_a_later_root_that_could_not_thaw_its_command() {
+    for (run, runners, is_kept) in
+        [("run", vec![], false), ("run", vec![FIRST.engine], true), ("another", vec![], true)]
+    {
+        let mut rig = Rig::new();
+        rig.scheduler.disconnect(rig.now, FIRST.session);
+        rig.report(true);
+        rig.connect(2, run);
+        rig.ask(2, Request::Inherit { runners });
+        rig.start(2, 1, Priority::Essential);
+        assert_eq!(rig.stops().is_empty(), is_kept);
+    }
+}
+
+#[test]
 fn it_keeps_its_place_on_its_roots_word_before_it_has_reported() {
     let mut rig = Rig::new();
     rig.ask(1, Request::Spare { engine: FIRST.engine, is_irreplaceable: true });

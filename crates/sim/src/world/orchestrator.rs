@@ -46,6 +46,10 @@ impl Orchestrator {
 
 impl World<'_> {
     pub(super) fn send_order(&mut self, order: Order) {
+        // A client sends that only with another order, and no dormant engine holds a place here.
+        if matches!(order, Order::Dormancy(DormancyOrder::Inherit { .. })) {
+            return;
+        }
         self.orchestrator.orders_at = self.orchestrator.orders_at.max(self.soon(self.scenario.timing.control));
         self.at(self.orchestrator.orders_at, Due::Order(self.root, order));
     }
@@ -85,7 +89,9 @@ impl World<'_> {
             Order::Dormancy(DormancyOrder::Discard { runner }) if self.scenario.timing.release_kills => {
                 self.end_runner(runner)
             }
-            Order::Dormancy(DormancyOrder::Discard { .. } | DormancyOrder::Relent { .. }) => {}
+            Order::Dormancy(
+                DormancyOrder::Discard { .. } | DormancyOrder::Relent { .. } | DormancyOrder::Inherit { .. },
+            ) => {}
             Order::Release { engine, unused, silent } => {
                 self.orchestrator.seen.insert(engine);
                 self.orchestrator.queued.remove(&engine);
