@@ -1,9 +1,9 @@
 //! What runs where and what waits, for a service to show. Asking for it changes nothing.
 
 use crate::dialer::Dialer;
-use crate::protocol::{PROTOCOL, VERSION};
+use crate::protocol::{PROTOCOL, Request, Session, VERSION};
 use crate::tls::RUNS_NAME;
-use crate::transport::{STEP_TIME_MAX, within};
+use crate::transport::{STEP_TIME_MAX, random, within};
 use offshoot_graph::Needs;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -70,6 +70,21 @@ impl HostState {
         let (name, state, version) = (offshoot_os::host_name(), "ready".into(), VERSION.into());
         Self { name, state, version, os, arch, offered, reserved, ..Self::default() }
     }
+}
+
+/// A user's own orchestrator needn't give an overview, or answer any greeting but a run's.
+pub async fn is_built_in(url: &str, token: &str) -> io::Result<bool> {
+    within(STEP_TIME_MAX, async {
+        let (mut reader, mut writer, _) = Dialer::new(url, token, RUNS_NAME)?.dial().await?;
+        let hello = serde_json::json!({
+            "type": "hello", "version": VERSION, "protocol": PROTOCOL, "token": token, "session": Session(random()?),
+            "run": "service", "age_ms": 0, "first": true, "grace_ms": 0, "bootstrap": "", "engines": [],
+        });
+        writer.send(&[hello]).await?;
+        let welcome = reader.welcome().await?;
+        writer.send(&[Request::Close]).await.map(|()| welcome.dormancy)
+    })
+    .await
 }
 
 impl Overview {

@@ -4,12 +4,13 @@ use crate::folder::save_private;
 use crate::tokens::{ensure_token_file, read_tokens};
 use crate::{Error, Result, ServeOptions};
 use clap::{Args, FromArgMatches};
-use offshoot_orchestrator::overview::Overview;
+use offshoot_orchestrator::overview::{Overview, is_built_in};
 use offshoot_orchestrator::parked::ParkedClient;
 use offshoot_orchestrator::{RootClient, Service, ServiceOptions};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Roots that outlive the service come back to the same port. Systems give none of these to outgoing connections, so
 /// it is likely to be free still.
@@ -65,6 +66,15 @@ impl Engines {
     pub async fn overview(&self) -> Result<Overview> {
         let token = read_tokens(&self.token_file)?.swap_remove(0);
         Overview::ask(&self.url, &token).await.map_err(Error::cannot("ask the orchestrator for its hosts"))
+    }
+
+    /// As in an [`Overview`]. Only the built-in orchestrator tells of any.
+    pub async fn orphans_age(&self) -> Result<Option<Duration>> {
+        let token = read_tokens(&self.token_file)?.swap_remove(0);
+        match self.overview().await {
+            Err(_) if matches!(is_built_in(&self.url, &token).await, Ok(false)) => Ok(None),
+            overview => Ok(overview?.orphans_age),
+        }
     }
 
     /// Spent on started, unused engines. An orchestrator of its own counts that itself.

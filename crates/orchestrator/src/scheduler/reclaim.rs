@@ -85,7 +85,7 @@ impl<B: Backend> Scheduler<B> {
     fn make_room(&mut self, now: Duration, wait: &Wait, rivals: &Rivals) -> Vec<Session> {
         // A holder may be waiting for any of these.
         let others =
-            self.runs.iter().filter(|(session, run)| **session != wait.session && run.holds_among(&rivals.among));
+            self.runs.iter().filter(|(session, run)| **session != wait.session && run.held_among(&rivals.among) > 0);
         let holders =
             others.clone().map(|(&session, run)| Holder { session, run, held: self.rivals_of(session, run, rivals) });
         let holders: Vec<_> = holders.filter(|holder| !holder.held.is_empty()).collect();
@@ -111,12 +111,20 @@ impl<B: Backend> Scheduler<B> {
                 let pressed_in_vain = candidates().filter(|holder| holder.run.pressed_at.is_some());
                 unyielding.extend(pressed_in_vain.map(|holder| holder.session));
             }
-            let fair_share = self.rivals_of(wait.session, waiter, rivals).len() + 1;
+            let own = self.rivals_of(wait.session, waiter, rivals).len();
+            // A run that is shut out may take another's only engine there, if that run has more elsewhere.
+            let own_anywhere = (wait.essential && own == 0).then(|| waiter.held_among(&rivals.among));
+            let exceeds = |holder: &Holder, here: usize, anywhere: Option<usize>| {
+                holder.held.len() > here + 1 || anywhere.is_some_and(|it| holder.run.held_among(&rivals.among) > it + 1)
+            };
             let is_gathering = wait.essential && self.is_gathering(wait.session);
             let has_too_many = |holder: &Holder| match holder.run.team == waiter.team || is_gathering {
                 true if holder.run.team == waiter.team && holder.run.goes_before(waiter, wait.essential) => false,
-                true => holder.held.len() > fair_share,
-                false => holder.held.len() > 1 && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1,
+                true => exceeds(holder, own, own_anywhere),
+                false => {
+                    exceeds(holder, 0, own_anywhere.map(|_| 0))
+                        && self.held_by(&holder.run.team) > self.held_by(&waiter.team) + 1
+                }
             };
             let is_overdue = |holder: &Holder| match holder.held.iter().any(|it| holder.run.engines[it].is_offered) {
                 true => wait.essential && wait.waited >= POOL_PATIENCE,

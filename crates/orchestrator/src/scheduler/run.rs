@@ -234,7 +234,7 @@ impl Run {
             || self.priority == waiter.priority && !is_essential && self.length < waiter.length
     }
 
-    pub fn holds_among(&self, among: &Needs) -> bool {
-        self.engines.values().any(|engine| is_among(&engine.needs, among))
+    pub fn held_among(&self, among: &Needs) -> usize {
+        self.engines.values().filter(|engine| is_among(&engine.needs, among)).count()
     }
 }

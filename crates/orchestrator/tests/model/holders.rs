@@ -32,6 +32,19 @@ fn a_wait_for_one_host_costs_the_runs_on_others_nothing() {
 }
 
 #[test]
+fn a_wide_run_gives_up_its_one_engine_on_the_host_that_another_cannot_do_without() {
+    for width in 2..8 {
+        let mut world = World::new(width.into(), LocalOptions::default());
+        (world.cloud().small_host, world.cloud().small_hosts_guest) = (Some(("scarce", 1)), Some(width - 1));
+        let mut world = world
+            .with_run(Duration::ZERO, &each("plenty", width.into(), 1000.0, &[]), &patient())
+            .with_run(seconds(10.0), &each("scarce", 1, 1.0, &[]), &Policy::default());
+        world.succeed();
+        assert_eq!(world.runs[0].evictions, 1, "width {width}");
+    }
+}
+
+#[test]
 fn what_was_granted_while_others_were_away_is_given_back_and_no_more() {
     for seed in 0..SEEDS {
         let rng = &mut fastrand::Rng::with_seed(seed);

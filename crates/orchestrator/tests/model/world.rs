@@ -42,6 +42,8 @@ pub struct Cloud {
     pub swallows_until: Duration,
     /// The engines with this tag have one host, with this many places.
     pub small_host: Option<(&'static str, usize)>,
+    /// The start with this number lands there too, whatever its tag.
+    pub small_hosts_guest: Option<u32>,
     on_small_host: BTreeSet<Key>,
     pub starts: u32,
     pub live_peak: usize,
@@ -71,6 +73,7 @@ impl Backend for Cloud {
             }
             self.on_small_host.insert(launch.key);
         }
+        self.on_small_host.extend((self.small_hosts_guest == Some(self.starts)).then_some(launch.key));
         self.starts += 1;
         self.live.insert(launch.key, self.now);
         self.live_peak = self.live_peak.max(self.live.len());

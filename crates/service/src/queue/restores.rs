@@ -81,7 +81,7 @@ impl Queue {
         let in_doubt =
             |db: &dyn Db| Restore::last(db)?.filter(|it| !it.is_quiet).map(|it| Ok((it.at, it.age(db)?))).transpose();
         let Some((at, age)) = self.database.read(in_doubt).await? else { return Ok(true) };
-        if self.engines.overview().await?.orphans_age.is_some_and(|orphans_age| orphans_age >= age) {
+        if self.engines.orphans_age().await?.is_some_and(|orphans_age| orphans_age >= age) {
             return Ok(false);
         }
         let note = move |db: &dyn Db| match Restore::last(db)?.filter(|it| it.at == at) {

@@ -75,6 +75,8 @@ impl Health {
                 *rest = (*rest * 2).min(REST_MAX);
             }
             *until = now + *rest;
+        } else if failed.len() > 1 && failed[&key.session] <= now {
+            *rest = (*rest * 2).min(REST_MAX);
         }
         failed.retain(|_, until| now < *until + REST_MAX);
         failed.insert(key.session, now + *rest);
@@ -137,6 +139,19 @@ mod tests {
         assert_eq!(health.trust(now), Trust::Failing);
         assert!(health.arrived(key(4)) && !health.ended(now, key(4)));
         assert_eq!(health.trust(now), Trust::Sound);
+    }
+
+    #[test]
+    fn runs_that_keep_failing_there_try_ever_more_seldom() {
+        let (mut health, mut tries) = (Health::default(), 0);
+        for (now, run) in (0..600).flat_map(|second| [1, 2].map(|run| (second * SECOND, run))) {
+            if health.trust_for(now, Some(Session(run))) == Trust::Sound {
+                health.launched(key(run), now);
+                health.ended(now, key(run));
+                tries += 1;
+            }
+        }
+        assert!((5..15).contains(&tries), "{tries}");
     }
 
     #[test]
