@@ -1,7 +1,7 @@
 # broken-host-is-tried-too-often
 
 Status: fixed
-Class: D
+Class: C
 Group: 19
 
 - **Found by** a model. No release had it: it came with the fix of [unreachable-root-idles-host](unreachable-root-idles-host.md).

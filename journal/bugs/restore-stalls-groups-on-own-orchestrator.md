@@ -1,7 +1,7 @@
 # restore-stalls-groups-on-own-orchestrator
 
 Status: fixed
-Class: C
+Class: B
 Group: 7
 
 - **Found by** a model. No release had it: it came with the fix of [forgotten-lease-outlasts-restore](forgotten-lease-outlasts-restore.md).
