@@ -145,7 +145,7 @@ mod tests {
     fn runs_that_keep_failing_there_try_ever_more_seldom() {
         let (mut health, mut tries) = (Health::default(), 0);
         for (now, run) in (0..600).flat_map(|second| [1, 2].map(|run| (second * SECOND, run))) {
-            if health.trust_for(now, Some(Session(run))) == Trust::Sound {
+            if health.trust_for(now, Some(Session(run))) < Trust::Failing {
                 health.launched(key(run), now);
                 health.ended(now, key(run));
                 tries += 1;
