@@ -4,7 +4,7 @@
 //! that it is unsure, and holds still. Its machine's lookout usually finds that out for all of its roots.
 //!
 //! A late answer would start its commands only for them to stop again. So a lapse is ended by a prompt answer, or by late ones
-//! that have left no gap for a lease. Each further lapse doubles that time, until an answer is prompt.
+//! that have left no gap for a lease.
 
 use std::time::Duration;
 
@@ -54,8 +54,6 @@ pub struct Hold {
     /// The same, but for late answers that have yet to end a lapse.
     held_from: Duration,
     gapless_since: Duration,
-    /// How many lapses late answers have ended since the last prompt one.
-    relapses: u32,
     next_ask: Duration,
     looked_at: Duration,
     /// For how long it has been late. A pause of its own process counts for little.
@@ -65,13 +63,12 @@ pub struct Hold {
 
 impl Hold {
     pub fn new(lease: Duration, sure_at: Duration) -> Self {
-        let (gapless_since, relapses, next_ask, looked_at, lateness, is_fenced) = Default::default();
+        let (gapless_since, next_ask, looked_at, lateness, is_fenced) = Default::default();
         Self {
             lease: lease.max(LEASE_MIN),
             sure_at,
             held_from: sure_at,
             gapless_since,
-            relapses,
             next_ask,
             looked_at,
             lateness,
@@ -145,13 +142,9 @@ impl Hold {
             self.gapless_since = now;
         }
         self.sure_at = self.sure_at.max(time);
-        if now.saturating_sub(self.sure_at) <= self.lease / PROMPT_ANSWERS_A_LEASE {
-            self.relapses = 0;
-        } else if now >= self.until() {
-            if now.saturating_sub(self.gapless_since) < self.lease.saturating_mul(2_u32.saturating_pow(self.relapses)) {
-                return;
-            }
-            self.relapses += 1;
+        let is_late = now.saturating_sub(self.sure_at) > self.lease / PROMPT_ANSWERS_A_LEASE;
+        if is_late && now >= self.until() && now.saturating_sub(self.gapless_since) < self.lease {
+            return;
         }
         self.held_from = self.sure_at;
         self.lateness = self.lateness.min(now.saturating_sub(self.renewal_at()));

@@ -156,6 +156,17 @@ fn late_answers_that_leave_no_gap_for_a_lease_end_a_lapse() {
 }
 
 #[test]
+fn a_lapse_lasts_no_longer_for_those_before_it() {
+    let (mut hold, age) = (Hold::new(LEASE, Duration::ZERO), LEASE / 10 * 7);
+    // Of each twelve late answers, the last two go missing.
+    for quarter in (12..120).filter(|quarter| quarter % 12 < 10) {
+        let now = LEASE / 4 * quarter;
+        hold.on_answer(now, Answer::OursAfter(now - age));
+        assert_eq!(hold.certainty(now) == Certainty::Sure, quarter % 12 >= 4, "at {now:?}");
+    }
+}
+
+#[test]
 fn a_pause_of_the_root_is_no_wait_for_the_store() {
     let (mut hold, woken_at) = (Hold::new(LEASE, Duration::ZERO), 100 * LEASE);
     assert!(hold.look(woken_at, Word::Nothing));
