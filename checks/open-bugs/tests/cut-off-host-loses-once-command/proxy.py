@@ -1,0 +1,1 @@
+../slow-store-stops-command/proxy.py
