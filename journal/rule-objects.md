@@ -32,7 +32,7 @@ be exact, but costs a write to the state for each commit, and its window is no s
 | Read, over plain HTTP | Checked by |
 |---|---|
 | Whole, as a stream, `files` or `shared`, with a CRC, SHA or MD5 | That, as before. No request is added |
-| Whole, of even parts, with a checksum of its parts or an ETag made from theirs | That. Two `HEAD`s give the parts' length |
+| Whole, of even parts, with a checksum of its parts or an ETag made from theirs | That. A `HEAD` for each part gives its length |
 | Anything else | Downloads, until two in a row have one CRC |
 
 TLS guards the way, so nothing is added there. SeaweedFS doesn't make every part's ETag from its bytes, so its multipart objects are in the last row.

@@ -6,7 +6,7 @@ export no_proxy='*' HOME=$W AWS_ACCESS_KEY_ID=test-key AWS_SECRET_ACCESS_KEY=tes
 bg env MINIO_ROOT_USER=test-key MINIO_ROOT_PASSWORD=test-secret MINIO_UPDATE=off MINIO_BROWSER=off \
     minio server --address 127.0.0.1:9000 data > minio.log 2>&1; disown
 bg python3 "$HERE/relay.py" 2> relay.log; disown; until_ 's3 PUT test -f'
-yes amount=100 | head -c 20000000 > object
+yes amount=100 | head -c 25000000 > object
 s3 PUT test/whole -f -T object -H "x-amz-checksum-sha256: $(openssl dgst -sha256 -binary object | base64)" || exit 99
 in_parts() {  # KEY MEBIBYTES...
     key=$1; shift; id=$(s3 POST "test/$key?uploads=" | grep -o '<UploadId>[^<]*' | cut -c11-); parts= number=0 done=0
@@ -17,8 +17,8 @@ in_parts() {  # KEY MEBIBYTES...
     done
     s3 POST "test/$key?uploadId=$id" -f -o completed -d "<CompleteMultipartUpload>$parts</CompleteMultipartUpload>" || exit 99
 }
-in_parts even 8 8 8; in_parts uneven 8 5 8
-downloads() { awk '{ sum += $1 } END { print int(sum / 20000000) }' lengths; }
+in_parts even 5 5 5 5 5; in_parts uneven 8 5 12; in_parts balanced 6 5 7 6
+downloads() { awk '{ sum += $1 } END { print int(sum / 25000000) }' lengths; }
 run() {
     echo "treatment main() { $1 | write(\"out\") }" > p.flow; rm -f out; : > lengths
     if ! "$OFFSHOOT" run -q p.flow --no-cache 2> log; then got=refused; elif cmp -s object out; then got=right; else got=wrong; fi
@@ -33,5 +33,6 @@ try 2 right 'read("s3://test/whole") | chunks(4MiB) | each(piece => piece.data |
 try 1 refused 'read("s3://test/whole")'
 try 1 refused 'read("s3://test/even")'
 try 2 right 'read("s3://test/uneven")'
+try 2 right 'read("s3://test/balanced")'
 run 'exec(["cat", "even"], files: read_files("s3://test/eve*")) on engine()'
 [ $got$(downloads) = right1 ] || { echo "a tree's object was fetched twice, or is $got"; exit 1; }

@@ -4,9 +4,11 @@
 use crate::bucket::Request;
 use crate::checksum::Checksum;
 use crate::error::{Error, Result};
+use crate::limits::REQUESTS_MAX;
 use crate::object::{Head, Object};
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
+use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, ETAG};
 use http::{HeaderMap, Method};
 use object_store::GetOptions;
@@ -23,12 +25,12 @@ impl Object {
         self.bucket.settings.compares_checksums && !self.endpoint().starts_with("https:")
     }
 
-    /// `head` is that of an object of `len` bytes. It has none unless its first and last parts show that all have one length.
+    /// `head` is that of an object of `len` bytes. It has none unless all its parts but the last have one length.
     pub(crate) async fn checksum_of_parts(&self, head: &HeaderMap, len: u64) -> Result<Option<Checksum>> {
         let Some((checksum, count @ 2..)) = Checksum::of_parts(head).filter(|_| self.is_exposed()) else {
             return Ok(None);
         };
-        let part_len = async |number: u64| {
+        let part_len = |number: u64| async move {
             let query = &[("partNumber", &*number.to_string())];
             let asked =
                 self.bucket.answer(Request { method: Method::HEAD, key: self.key(), query, ..Default::default() });
@@ -41,7 +43,11 @@ impl Object {
         let is_even = |&(first, last): &(u64, u64)| {
             (1..=first).contains(&last) && first.saturating_mul(count - 1).saturating_add(last) == len
         };
-        Ok(first.zip(last).filter(is_even).map(|(first, _)| checksum.with_part_len(first)))
+        let Some((first, _)) = first.zip(last).filter(is_even) else { return Ok(None) };
+        // Longer and shorter parts may add up to the same.
+        let others = stream::iter(2..count - 1).map(part_len).buffer_unordered(REQUESTS_MAX);
+        let are_alike = others.try_all(|len| std::future::ready(len == Some(first))).await?;
+        Ok(are_alike.then(|| checksum.with_part_len(first)))
     }
 
     /// As [`Self::read_range`]. `is_compared_later` gets the object's length, and says whether the caller compares all of

@@ -102,7 +102,7 @@ impl Object {
         // SeaweedFS enters such a folder only if the listing starts inside it.
         let after = (self.has_name_that_seaweed_hides() && start.is_empty()).then(|| format!("{prefix} "));
         let entries = move |page: Result<Page>| {
-            let Page { contents, common_prefixes, next_continuation_token } = page?;
+            let Page { contents, common_prefixes, next_continuation_token, .. } = page?;
             let objects = contents.iter().map(|it| folder.entry(&it.key, Some(it)));
             let folders = common_prefixes.iter().map(|it| folder.entry(&it.prefix, None));
             let mut entries = objects.chain(folders).chain(held.drain(..).map(Ok)).collect::<Result<Vec<_>>>()?;

@@ -1,7 +1,7 @@
 //! Multipart uploads, which nobody can see until they are completed, and copies inside the store.
 
 use crate::answers::{COPY_SOURCE, element};
-use crate::bucket::Request;
+use crate::bucket::{Request, Server};
 use crate::error::{Error, ErrorKind, Result};
 use crate::limits::REQUESTS_MAX;
 use crate::object::{Head, Metadata, Object, real_etag};
@@ -213,6 +213,15 @@ impl Upload {
             Ok(listed) => listed.len() < parts,
             Err(error) => error.kind == ErrorKind::Missing,
         }
+    }
+
+    /// Whether it was never completed, and now can't be. MinIO drops the parts if a completion's connection breaks, and
+    /// keeps the upload, which a finished one takes away. Other stores may show a completed upload like that.
+    pub async fn abort_if_spoilt(&self, parts: usize) -> bool {
+        let is_spoilt = self.object.server().await == Some(Server::MinIO)
+            && self.list_parts(parts).await.is_ok_and(|listed| listed.len() < parts);
+        // The completion may only be slow.
+        is_spoilt && self.object.bucket.client.abort_multipart(&self.object.key, &self.id).await.is_ok()
     }
 
     /// The ETags of those of the first `parts` that the store has, by number. A part that was sent twice may be listed twice.

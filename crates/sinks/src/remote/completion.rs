@@ -1,6 +1,6 @@
 //! The root's half of a sink on object storage: it completes the uploads that an acknowledged state names.
 
-use super::doubts::{Asked, Doubts, vanishing};
+use super::doubts::{Asked, Doubts, spoiling, vanishing};
 use super::{keeping, roll_call, stragglers, unlisted};
 use crate::Publisher;
 use crate::repeats::Repeats;
@@ -106,6 +106,9 @@ impl Completion {
                 }
                 _ => {
                     note(root, vanishing(staged))?;
+                    if upload.abort_if_spoilt(staged.etags().len()).await {
+                        note(root, spoiling(staged))?;
+                    }
                     is_whole.store(false, Relaxed)
                 }
             }

@@ -39,6 +39,11 @@ pub(super) fn vanishing(staged: &Staged) -> u64 {
     key_of(&("vanished", &staged.stamp))
 }
 
+/// Names the fact that the store has shown such an upload never to have been completed.
+pub(super) fn spoiling(staged: &Staged) -> u64 {
+    key_of(&("spoilt", &staged.stamp))
+}
+
 /// Names the fact that the root of its commit ended with no request under way that could complete it.
 fn withholding(staged: &Staged) -> u64 {
     key_of(&("withheld", &staged.stamp))
@@ -60,7 +65,8 @@ pub struct Doubts {
 impl Doubts {
     pub(super) fn add_if_any(&mut self, root: &SinkRoot, staged: &Staged, object: String) -> Result<()> {
         let is_withheld = is_noted(root, withholding(staged))? && !is_noted(root, asking_again(staged))?;
-        if is_noted(root, vanishing(staged))? && !is_withheld && !was_completed(root, staged)? {
+        let is_unseen = is_withheld || is_noted(root, spoiling(staged))?;
+        if is_noted(root, vanishing(staged))? && !is_unseen && !was_completed(root, staged)? {
             self.count += 1;
             self.named.insert(object);
             if self.named.len() > NAMED_MAX {

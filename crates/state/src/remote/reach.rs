@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use tokio::sync::OnceCell;
 
 /// A firewall may drop requests without a word.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -137,22 +138,23 @@ pub async fn read_here(ObjectRange { url, etag, range }: ObjectRange) -> Result<
 }
 
 async fn read_here_to_compare(ObjectRange { url, etag, range }: ObjectRange) -> Result<Option<Bytes>> {
-    /// Whether each version has a checksum.
-    static KNOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+    /// Whether each version has a checksum. Its ranges share the requests that tell.
+    static KNOWN: Mutex<BTreeMap<u64, Arc<OnceCell<bool>>>> = Mutex::new(BTreeMap::new());
     check_allowed(&url)?;
     let (object, key, size) = (Object::parse(&url)?, key_of(&(&url, &etag)), range.end - range.start);
     let (asked, wanted) = (object.clone(), etag.clone());
     let is_compared = move |len| async move {
-        let known = if size < len { KNOWN.lock().get(&key).copied() } else { Some(false) };
-        if let Some(known) = known {
-            return known;
+        if size >= len {
+            return false;
         }
-        let has_checksum = matches!(asked.checksum(wanted.as_deref(), len).await, Ok(Some(_)));
-        let mut known = KNOWN.lock();
-        if known.len() == VERSIONS_MAX {
-            known.clear();
-        }
-        *known.entry(key).or_insert(has_checksum)
+        let known = {
+            let mut known = KNOWN.lock();
+            if known.len() == VERSIONS_MAX {
+                known.clear();
+            }
+            known.entry(key).or_default().clone()
+        };
+        *known.get_or_init(|| async { matches!(asked.checksum(wanted.as_deref(), len).await, Ok(Some(_))) }).await
     };
     Ok(fetch(&object, etag, None, range, is_compared).await?.map(|(_, data)| data))
 }

@@ -90,3 +90,23 @@ fn an_upload_that_the_user_calls_dropped_is_made_again_with_other_bytes() {
     run.lose_upload();
     run.assert_succeeds(" --again s3://test/out");
 }
+
+/// SeaweedFS says the same of an upload that it has completed.
+#[test]
+fn an_upload_that_is_listed_without_its_parts_is_made_again_unasked_only_on_minio() {
+    for server in ["MinIO", "SeaweedFS"] {
+        let run = Interrupted::new();
+        let store = start_store(&run.bucket, move |bucket, request, body| {
+            let (status, body) = match request.starts_with("GET") && request.contains("uploadId=1 ") {
+                true => ("200 OK".into(), b"<ListPartsResult></ListPartsResult>".into()),
+                false => answer(bucket, request, body)?,
+            };
+            Some((format!("{status}\r\nserver: {server}"), body))
+        });
+        let output = offshoot(&run.folder, &store, "resume state").output().unwrap();
+        let asks = String::from_utf8_lossy(&output.stderr).contains("--again 's3://test/out'");
+        assert!(if server == "MinIO" { output.status.success() } else { asks }, "{output:?}");
+        let made = run.bucket.lock().unwrap().objects.get("out").cloned();
+        assert_eq!(made, (!asks).then(|| run.folder.read("local")));
+    }
+}
