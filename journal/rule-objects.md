@@ -13,6 +13,7 @@ A dropped upload and a taken object leave the same store. So a new root goes by 
 |---|---|
 | It was completed | Carries on |
 | The commit's own root ended with no request under way for it, and none has asked since | Makes it again |
+| Neither, but MinIO has kept the upload without its parts | Aborts that, and makes it again |
 | Neither | Asks for `--again OBJECT`, after looking for 20 s |
 
 One word covers a commit. It names the first object in doubt, so that a word from an old command line seldom fits a new doubt. Since nothing is staged anew

@@ -15,7 +15,7 @@ fn clearance(incarnation: u32) -> u64 {
 }
 
 /// Only doubts since the last clearance count.
-fn fact(root: &SinkRoot, object: &Object) -> Result<u64> {
+fn fact(root: &SinkRoot, object: &impl ToString) -> Result<u64> {
     let fact = key_of(&("removal in doubt", object.to_string()));
     for incarnation in (2..=root.incarnation).rev() {
         if is_noted(root, clearance(incarnation))? {
@@ -46,8 +46,11 @@ pub(super) fn check_name(root: &SinkRoot, object: &Object) -> Result<()> {
     if !is_noted(root, fact(root, object)?)? {
         return Ok(());
     }
-    if root.again.contains(&object.to_string()) {
-        note(root, clearance(root.incarnation))?;
+    // A group's files are put at once, so the user may have been told of another name than this.
+    for word in &root.again {
+        if is_noted(root, fact(root, word)?)? {
+            note(root, clearance(root.incarnation))?;
+        }
     }
     if !is_noted(root, fact(root, object)?)? {
         return Ok(());

@@ -1,0 +1,1 @@
+../../../cases/live-output-lost-after-s3-commit-fails/gate.py
