@@ -26,6 +26,8 @@ A parent whose time is out, and which runs no command itself, still waits for it
 | Share behind an unchecked command unless its reader reads to the end | Not built. `head` and `cat` look the same |
 | Freeze the holder meanwhile | Not built. It would keep its port or its GPU's memory |
 | **Share only if nothing works, or the program says that every holder is endless** | Chosen. Behind an unchecked command a step waits, and the run says once who waits for whom |
+| Let that wait last for good | Built at first. [It hung programs](bugs/slot-wait-never-ends.md) that 0.5.0 finished |
+| **End that wait at the deadline, by sharing, and say so** | Chosen. Failing there would end a pool full of long unchecked tests whose output a later step parses |
 
 That is narrower than the rule that a pool never passes its slots, and [jammed-pool-shares-a-slot](bugs/jammed-pool-shares-a-slot.md) stays open. A pool also still
 [stops a later item](bugs/giving-way-restarts-command.md) to end a jam.

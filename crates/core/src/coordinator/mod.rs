@@ -356,9 +356,12 @@ impl Coordinator {
             ToRoot::Deserted { engine, path } => {
                 _ = self.members.entry(engine).and_modify(|it| it.deserters.push(path))
             }
-            ToRoot::AwaitsUnchecked { follower, holder } => self.outbox.act(Action::Advise(format!(
-                "`{follower}` waits for the slot of `{holder}`, whose output it follows. If that can't end before it \
-                 has run, give their pool more slots"
+            ToRoot::AwaitsSlot { waiter, holder, is_overdue: false } => self.outbox.act(Action::Advise(format!(
+                "`{waiter}` waits for the slot of `{holder}`, and will share it after the --deadline. If that can't \
+                 end before it has run, give their pool more slots"
+            ))),
+            ToRoot::AwaitsSlot { waiter, holder, is_overdue: true } => self.outbox.act(Action::Advise(format!(
+                "`{waiter}` has waited for the whole --deadline behind `{holder}`, so their pool now shares a slot"
             ))),
             ToRoot::Claim { id, path, name, may_wait: true, .. }
                 if self.must_wait_for_room(from.id, &path, &name, store) =>

@@ -60,7 +60,7 @@ impl Coordinator {
             | ToRoot::MendLog { .. }
             | ToRoot::Saved { .. }
             | ToRoot::LiveStopped { .. }
-            | ToRoot::AwaitsUnchecked { .. }
+            | ToRoot::AwaitsSlot { .. }
             | ToRoot::Leaving
             | ToRoot::Lapsed
             | ToRoot::Stopping { .. }

@@ -9,7 +9,6 @@ use super::members::Member;
 use super::pools::{Pool, PoolLifetime};
 use super::{HandOffId, Home, Placement, PoolId, Subgraph};
 use crate::MoveReason;
-use crate::wire::ToRoot;
 
 /// How far a hand-off's inputs from named pools have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +19,7 @@ pub(crate) enum Supply {
 }
 
 impl Pool {
-    fn turn_holders(&self) -> impl Iterator<Item = HandOffId> {
+    pub(super) fn turn_holders(&self) -> impl Iterator<Item = HandOffId> {
         self.members.lanes().map(|(.., lane)| lane[0])
     }
 }
@@ -153,48 +152,40 @@ impl Placement {
         let pools = Vec::from_iter(self.pools.iter().filter(|(_, pool)| pool.usage.is_unordered).map(|(id, _)| id));
         let are_still = pools.iter().all(|&id| self.stands_still(&self.pools[id]));
         for id in pools {
+            self.review_patience(id);
             if self.is_jammed_by_passers(&self.pools[id]) {
                 // A shared slot would let one item through, and leave the jam for the next.
                 continue;
             } else if are_still {
                 self.relieve(id, |_| true);
-            } else if self.is_long_ago(self.pools[id].placed_at) && self.is_held_for_good(&self.pools[id]) {
-                self.relieve(id, |user| user.has_unending_supply && user.supply == Supply::Flowing);
+            } else if self.is_long_ago(self.pools[id].placed_at) {
+                self.serve_unending_reader(id);
             }
             self.serve_followers(id);
-            self.advise_on_followers(id);
         }
     }
 
-    /// Whether only endless users and early readers have had the slots for a while. Any other holder is waited for.
-    fn is_held_for_good(&self, pool: &Pool) -> bool {
-        self.is_held_by(pool, |holder| holder.is_endless)
-    }
-
-    fn is_held_by(&self, pool: &Pool, is_one: impl Fn(&Subgraph) -> bool) -> bool {
-        let stays = |it: HandOffId| {
-            let holder = &self.hand_offs[it];
-            (is_one(&holder.subgraph) || self.is_early(it)) && self.is_long_ago(holder.turn_at)
-        };
-        pool.turn_holders().all(stays) && pool.turn_holders().any(|it| is_one(&self.hand_offs[it].subgraph))
-    }
-
-    /// An unchecked command may be slow, or may be waiting for its follower. Only its author knows.
-    fn advise_on_followers(&mut self, id: PoolId) {
+    /// One whose input may never end gets even the last free slot, or else shares one that won't fall free.
+    fn serve_unending_reader(&mut self, id: PoolId) {
         let pool = &self.pools[id];
-        if pool.has_advised || pool.has_free_slot() || !self.is_held_by(pool, |holder| holder.is_unending) {
-            return;
+        let is_due = |user: &Subgraph| user.has_unending_supply && user.supply == Supply::Flowing;
+        if self.is_held_for_good(pool) {
+            self.relieve(id, is_due);
+        } else if (pool.has_free_slot() || pool.turn_holders().next().is_none())
+            && let Some(&(_, reader)) = pool.early.iter().find(|(_, it)| is_due(&self.hand_offs[*it].subgraph))
+        {
+            self.admit(reader);
         }
-        let holders = || pool.turn_holders().map(|it| &self.hand_offs[it].subgraph).filter(|it| !it.is_endless);
-        let waiting = pool.waiting.iter().chain(&pool.early).map(|&(_, it)| &self.hand_offs[it].subgraph);
-        let pair = waiting.filter(|user| user.supply != Supply::Dry).find_map(|user| {
-            let leader = holders().find(|it| user.leaders.iter().any(|leader| it.path.starts_with(leader)))?;
-            Some(ToRoot::AwaitsUnchecked { follower: user.name.clone(), holder: leader.name.clone() })
-        });
-        if let Some(news) = pair {
-            self.pools[id].has_advised = true;
-            self.outbox.tell_root(news);
-        }
+    }
+
+    /// Whether only endless or overdue users and early readers have had the slots for a while. Any other is waited for.
+    pub(super) fn is_held_for_good(&self, pool: &Pool) -> bool {
+        self.is_held_by(pool, |it| self.hand_offs[it].subgraph.is_endless || self.is_overdue(it))
+    }
+
+    pub(super) fn is_held_by(&self, pool: &Pool, is_one: impl Fn(HandOffId) -> bool) -> bool {
+        let stays = |it: HandOffId| (is_one(it) || self.is_early(it)) && self.is_long_ago(self.hand_offs[it].turn_at);
+        pool.turn_holders().all(stays) && pool.turn_holders().any(&is_one)
     }
 
     /// What an endless user's output has set off, such as an item, may be what ends it. While only such users and their
@@ -230,7 +221,7 @@ impl Placement {
     }
 
     /// Later items of a step that is there already wouldn't help, and would pile up behind a reader that is merely slow.
-    fn could_help(&self, pool: &Pool, id: HandOffId) -> bool {
+    pub(super) fn could_help(&self, pool: &Pool, id: HandOffId) -> bool {
         let own = &self.hand_offs[id].subgraph;
         let mut present = pool.turn_holders().map(|holder| &self.hand_offs[holder].subgraph);
         let lacks_runner = self.hand_offs[id].awaited.is_some_and(|runner| !pool.has(runner));

@@ -126,6 +126,8 @@ pub(super) struct HandOff {
     /// It was lost or needed a second turn, so from now on it has a lane to itself until it has finished.
     pub goes_alone: bool,
     pub turn_at: Time,
+    /// In a named pool: since when it has kept a step waiting that it may itself be waiting for.
+    pub in_way_since: Option<Time>,
     /// In a named pool: whether an input that it was started on is being made again.
     pub has_lost_input: bool,
     /// How often it has left its slot for that, since an engine was last lost.
@@ -180,6 +182,7 @@ impl Placement {
             was_overtaken: false,
             goes_alone: false,
             turn_at: self.now,
+            in_way_since: None,
             has_lost_input: false,
             ways_given: 0,
             supplied_bytes: 0,

@@ -24,6 +24,7 @@ mod notice;
 mod outlook;
 mod overtaking;
 mod passing;
+mod patience;
 mod pools;
 mod remains;
 mod reserves;
@@ -137,6 +138,8 @@ pub(crate) struct Placement {
     parent: Peer,
     has_outside_orchestrator: bool,
     lease_length: Time,
+    /// The longest wait for an engine.
+    deadline: Time,
     leases: Leases,
     /// When to ask for the lease again, and do the other chores of that rhythm.
     next_beat: Time,
@@ -189,6 +192,7 @@ impl Placement {
             has_outside_orchestrator: settings.has_outside_orchestrator,
             parent: outbox.root,
             lease_length: lease,
+            deadline: settings.policy.deadline,
             leases: if outbox.is_root() { Leases::of_root(lease) } else { Leases::of_child(now, lease, outbox.root) },
             outbox,
             events: VecDeque::new(),

@@ -92,8 +92,7 @@ pub(super) struct Pool {
     pub awaiting: super::waking::Awaiting,
     /// Whether it is worth looking for a reader whose input is being made again.
     pub may_have_lost_inputs: bool,
-    /// Whether it has said that a step waits behind an unchecked command.
-    pub has_advised: bool,
+    pub said: super::patience::Said,
     pub wants: Vec<Request>,
     /// Each with the silent member that it is for.
     pub reserve_wants: Vec<(EngineId, Request)>,
@@ -239,7 +238,7 @@ impl Placement {
             early: BTreeSet::new(),
             awaiting: Default::default(),
             may_have_lost_inputs: false,
-            has_advised: false,
+            said: super::patience::Said::Nothing,
             wants,
             has_varied_needs,
             enlarged: BTreeSet::new(),

@@ -616,10 +616,11 @@ pub(crate) enum ToRoot {
         engine: EngineId,
         path: Path,
     },
-    /// A step waits for a pool's slot, which an unchecked command upstream of it has.
-    AwaitsUnchecked {
-        follower: String,
+    /// A step waits for a slot whose holder may be waiting for it.
+    AwaitsSlot {
+        waiter: String,
         holder: String,
+        is_overdue: bool,
     },
     /// Asks for what a command that is about to start needs.
     Secrets {

@@ -85,6 +85,17 @@ fn an_unchecked_command_keeps_its_slot_and_the_run_says_who_waits() {
 }
 
 #[test]
+fn a_command_that_prints_until_it_is_stopped_shares_its_slot_with_its_reader_after_the_deadline() {
+    let body = r#"
+        let one = pool(size: 1)
+        sh("while echo y; do sleep 0.05; done", check: false) on one | exec(["head", "-2"]) on one | stdout()"#;
+    let folder = Folder::new();
+    let mut run = folder.start_body(body, "--deadline 15s");
+    run.until_it_says("`exec` has waited for the whole --deadline behind `sh`");
+    assert_eq!(run.succeeds().text(), "y\ny\n");
+}
+
+#[test]
 fn a_command_that_prints_until_it_is_stopped_streams_to_its_reader_in_another_slot() {
     let body = r#"
         let two = pool(size: 1, slots: 2)

@@ -63,6 +63,45 @@ fn the_reader_of_a_live_command_waits_for_a_slot_that_will_fall_free() {
     });
 }
 
+/// How long after its start `use` runs beside another command, in a run whose deadline is 100 s.
+fn seconds_until_use_starts(body: &str, others: usize) -> u64 {
+    let waited = std::cell::Cell::new(0);
+    story(body).with(|it| it.settings.policy.deadline = std::time::Duration::from_secs(100)).tell(|run| {
+        let began = run.now();
+        run.until(|run| {
+            assert!(run.outcomes().is_empty(), "it waited until a slot fell free");
+            run.processes().len() > others
+        });
+        waited.set((run.now() - began).as_secs());
+    });
+    waited.get()
+}
+
+#[test]
+fn a_wait_behind_a_command_that_may_be_waiting_itself_ends_after_the_deadline() {
+    let list = r#"let one = pool(size: 1)
+        let list = exec(["list", "prelude=30", "works_ms=300000", "unchecked=1"], check: false).stdout on one"#;
+    let job = r#"let two = pool(size: 2)
+        exec(["job", "works_ms=300000"]) on two
+        let feed = exec(["feed", "prelude=30", "works_ms=300000", "once=1"], live: true) on two"#;
+    for (start, follower, others) in [
+        (list, r#"list | exec(["use"]) on one"#, 1),
+        (list, r#"list | chunks(9) | each(it => exec(["use{it.path}"]) on one)"#, 1),
+        (job, r#"feed | exec(["use"]) on two"#, 2),
+    ] {
+        let waited = seconds_until_use_starts(&format!("{start}\n{follower} | write(\"data\")"), others);
+        assert!((100..150).contains(&waited), "{follower}: {waited} s");
+    }
+}
+
+#[test]
+fn the_reader_of_a_live_command_gets_the_only_slot_of_another_pool() {
+    let body = r#"let one = pool(size: 1)
+        let other = pool(size: 1)
+        exec(["feed", "prelude=30", "works_ms=300000", "once=1"], live: true) on one | exec(["use"]) on other | write("data")"#;
+    assert!(seconds_until_use_starts(body, 1) < 50);
+}
+
 #[test]
 fn a_retry_returns_to_its_engine_if_its_readers_have_the_others() {
     story(
