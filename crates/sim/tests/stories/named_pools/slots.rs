@@ -80,10 +80,10 @@ fn seconds_until_use_starts(body: &str, others: usize) -> u64 {
 #[test]
 fn a_wait_behind_a_command_that_may_be_waiting_itself_ends_after_the_deadline() {
     let list = r#"let one = pool(size: 1)
-        let list = exec(["list", "prelude=30", "works_ms=300000", "unchecked=1"], check: false).stdout on one"#;
+        let list = exec(["list", "prelude=30", "works_ms=160000", "unchecked=1"], check: false).stdout on one"#;
     let job = r#"let two = pool(size: 2)
-        exec(["job", "works_ms=300000"]) on two
-        let feed = exec(["feed", "prelude=30", "works_ms=300000", "once=1"], live: true) on two"#;
+        exec(["job", "works_ms=160000"]) on two
+        let feed = exec(["feed", "prelude=30", "works_ms=160000", "once=1"], live: true) on two"#;
     for (start, follower, others) in [
         (list, r#"list | exec(["use"]) on one"#, 1),
         (list, r#"list | chunks(9) | each(it => exec(["use{it.path}"]) on one)"#, 1),
@@ -98,7 +98,7 @@ fn a_wait_behind_a_command_that_may_be_waiting_itself_ends_after_the_deadline() 
 fn the_reader_of_a_live_command_gets_the_only_slot_of_another_pool() {
     let body = r#"let one = pool(size: 1)
         let other = pool(size: 1)
-        exec(["feed", "prelude=30", "works_ms=300000", "once=1"], live: true) on one | exec(["use"]) on other | write("data")"#;
+        exec(["feed", "prelude=30", "works_ms=160000", "once=1"], live: true) on one | exec(["use"]) on other | write("data")"#;
     assert!(seconds_until_use_starts(body, 1) < 50);
 }
 
