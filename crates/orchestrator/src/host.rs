@@ -356,7 +356,12 @@ impl Agent {
                                 self.roots.spawn(keeper.keep(ticket, listen));
                             }
                         }
-                        ToHost::Stop { key, grace } => self.processes.stop(key, grace),
+                        ToHost::Stop { key, grace } => {
+                            if !self.engines.contains_key(&key) {
+                                self.processes.adopt_among(|other| *other == key);
+                            }
+                            self.processes.stop(key, grace);
+                        }
                         ToHost::Orphan { key, engine } => self.processes.orphan(key, engine),
                         ToHost::Pong => {}
                     }

@@ -114,13 +114,13 @@ pub(crate) fn living(scratch: &Path, among: impl Fn(&Key) -> bool) -> impl Itera
         .filter_map(|(key, folder)| Some((key, living_record(&folder)?.1)))
 }
 
-pub(super) fn orphans(scratch: &Path, owner: &str) -> Vec<Orphan> {
+pub(super) fn orphans(scratch: &Path, owner: &str, among: impl Fn(&Key) -> bool) -> Vec<Orphan> {
     let orphan = |(key, folder): (Key, PathBuf)| {
         let (file, record) = living_record(&folder)?;
         let ours = record.version == RECORD_VERSION && record.owner == owner && file.try_lock().is_ok();
         ours.then_some(Orphan { key, record, folder, _supervised: file })
     };
-    folders(scratch).filter_map(orphan).collect()
+    folders(scratch).filter(|(key, _)| among(key)).filter_map(orphan).collect()
 }
 
 /// Removes the folders of engines that were killed along with their supervisor.
@@ -253,6 +253,9 @@ mod tests {
             let record = recorded(&folder, owner);
             (alive.then_some(lock), supervised.then_some(record))
         });
-        assert_eq!(orphans(scratch.path(), "us").iter().map(|orphan| orphan.key.engine).collect::<Vec<_>>(), [1]);
+        assert_eq!(
+            orphans(scratch.path(), "us", |_| true).iter().map(|orphan| orphan.key.engine).collect::<Vec<_>>(),
+            [1]
+        );
     }
 }

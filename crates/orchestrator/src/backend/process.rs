@@ -129,7 +129,11 @@ impl Processes {
 
     /// Takes over the engines that a dead process with the same owner's name left running.
     pub fn adopt(&self) -> Vec<(Key, Record)> {
-        let orphans = self.0.owner.iter().flat_map(|owner| folder::orphans(&self.0.scratch, owner));
+        self.adopt_among(|_| true)
+    }
+
+    pub fn adopt_among(&self, among: impl Fn(&Key) -> bool) -> Vec<(Key, Record)> {
+        let orphans = self.0.owner.iter().flat_map(|owner| folder::orphans(&self.0.scratch, owner, &among));
         let adopt = |orphan: Orphan| {
             let found = (orphan.key, orphan.record.clone());
             let wish = self.track(orphan.key, Some(orphan.record.pid));

@@ -422,7 +422,11 @@ impl Backend for Hosts {
         }
         match table.locations.get(&key) {
             Some(&id) => table.send(id, ToHost::Stop { key, grace }),
-            None => table.report(Report::Gone { key }),
+            None => {
+                // Its agent may have been killed, and left it beside another.
+                table.hosts_that_see(key).into_iter().for_each(|id| table.send(id, ToHost::Stop { key, grace }));
+                table.report(Report::Gone { key });
+            }
         }
     }
 

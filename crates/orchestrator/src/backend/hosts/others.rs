@@ -25,6 +25,10 @@ impl Host {
 }
 
 impl Table {
+    pub(super) fn hosts_that_see(&self, key: Key) -> Vec<u64> {
+        self.hosts.iter().filter(|(_, host)| host.others.counted.contains(&key)).map(|(&id, _)| id).collect()
+    }
+
     /// An agent that still takes engines is a host of its own, with which the operator has shared the machine.
     pub(super) fn count_others(&mut self) {
         let open = BTreeSet::from_iter(self.hosts.iter().filter(|(_, host)| !host.leaving).map(|(&id, _)| id));
