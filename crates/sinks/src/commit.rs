@@ -1,5 +1,6 @@
 //! Acknowledgement: check and sync, journal, publish.
 
+use crate::own_stdout::OWN_STDOUT_VARIABLE;
 use crate::placing::Route;
 use crate::remote::completion::Completion;
 use crate::remote::doubts::Doubts;
@@ -94,7 +95,9 @@ pub fn commit(root: &SinkRoot, record: &[u8], acks: &[&[u8]], is_salvage: bool) 
         root.journal.append(&Entry::Completing)?;
     }
     let shows = |state: &&SinkState| match state.kind {
-        Kind::Stored | Kind::Stdout => false,
+        Kind::Stored => false,
+        // A pipe replaces the seal as it prints, and a run's own file goes back with its state.
+        Kind::Stdout => !offshoot_os::is_stdout_piped() && std::env::var_os(OWN_STDOUT_VARIABLE).is_none(),
         Kind::File => state.complete,
         _ => true,
     };

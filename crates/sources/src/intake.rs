@@ -143,7 +143,7 @@ impl Intake {
     }
 
     fn copier(self: &Arc<Self>, root: &Root, log: &Arc<Tape>, input: Option<Input>, had_ended: bool) -> Copier {
-        let end = if input.is_none() && offshoot_os::is_stdin_piped() { END } else { SURE_END };
+        let end = if offshoot_os::is_stdin_piped() { END } else { SURE_END };
         let input = input.unwrap_or_else(|| Box::new(offshoot_os::Patient(io::stdin())));
         let (folder, journal) = (root.folder.clone(), root.journal.clone());
         Copier { intake: self.clone(), log: log.clone(), folder, journal, input, end, hasher: Hasher::new(), had_ended }

@@ -33,7 +33,7 @@ impl Catches {
     }
 
     /// Each of the `signs` says that the `list` is empty.
-    pub fn note_outcome(&mut self, list: Identity, signs: [Identity; 2], passed: &Set) {
+    pub fn note_outcome(&mut self, list: Identity, signs: [Identity; 3], passed: &Set) {
         self.lists_of_failures.insert(list);
         self.implied.extend(signs.map(|sign| (sign, passed.clone())));
     }

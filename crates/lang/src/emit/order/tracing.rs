@@ -123,6 +123,12 @@ impl Tracer<'_> {
                     Expr::Binary(BinaryOp::Or, ..) => {
                         self.catches.note_implied(identity.opposite(), parts.map(Identity::opposite))
                     }
+                    Expr::Binary(BinaryOp::Equal, _, other) if let Expr::Const(Value::Bool(wanted)) = **other => {
+                        for part in parts.take(1).map(|it| if wanted { it } else { it.opposite() }) {
+                            self.catches.note_implied(identity, [part].into_iter());
+                            self.catches.note_implied(identity.opposite(), [part.opposite()].into_iter());
+                        }
+                    }
                     _ => {}
                 }
                 identity
@@ -290,8 +296,9 @@ impl Tracer<'_> {
         }
         let list_only = Bindings::from([(0, (Facts::default(), list))]);
         let [length, is_empty] = [Function::Len, Function::IsEmpty].map(|it| Expr::Call(it, vec![Expr::Var(0)]));
-        let is_ok = Expr::Binary(BinaryOp::Equal, length.into(), Expr::Const(Value::Int(0)).into());
-        let signs = [is_ok, is_empty].map(|it| self.identity(&it, &list_only));
+        let [is_ok, has_any] = [BinaryOp::Equal, BinaryOp::Greater]
+            .map(|op| Expr::Binary(op, length.clone().into(), Expr::Const(Value::Int(0)).into()));
+        let signs = [is_ok, is_empty, Expr::Not(has_any.into())].map(|it| self.identity(&it, &list_only));
         self.catches.note_outcome(list, signs, &all.ended);
         Some(outputs)
     }
