@@ -7,6 +7,7 @@ use offshoot_graph::{Attachment, Findings, Tests, Usage};
 use std::collections::BTreeMap;
 
 pub(super) struct RunningCommand {
+    path: Box<[u64]>,
     name: String,
     attempt: u32,
     since: Time,
@@ -55,7 +56,7 @@ impl Coordinator {
     pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, origin, waited, once, restarts, thawed, name, subject }) = begun else { return };
+        let Some(Begun { id, path, origin, waited, once, restarts, thawed, name, subject }) = begun else { return };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),
@@ -73,8 +74,12 @@ impl Coordinator {
         }
         self.commands.insert(
             (engine, id),
-            RunningCommand { name, attempt, since: self.now, is_remembered, once, failed_step: None },
+            RunningCommand { path, name, attempt, since: self.now, is_remembered, once, failed_step: None },
         );
+    }
+
+    pub(super) fn has_command_running_in(&self, subgraph: &[u64]) -> bool {
+        self.commands.values().any(|command| command.path.starts_with(subgraph))
     }
 
     pub(super) fn once_commands_on(&self, engine: EngineId) -> usize {

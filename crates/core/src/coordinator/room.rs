@@ -4,8 +4,9 @@
 use super::Coordinator;
 use crate::EngineId;
 use crate::checkpoints::{CheckpointStore, without_keys};
-use crate::plan::{Contents, Plan, reads};
+use crate::plan::{Contents, Plan, Step, reads};
 use offshoot_fleet::Want;
+use offshoot_graph::Op;
 use std::collections::BTreeSet;
 
 /// The number, among an engine's wants, of the one that only looks for room.
@@ -37,7 +38,9 @@ impl Coordinator {
         if !is_live && !self.broker.can_spare(engine) {
             return true;
         }
-        if engine == self.outbox.me.id || self.has_room_beside(engine) || !self.follows_unfinished_hand_off(path, store)
+        if engine == self.outbox.me.id
+            || self.has_room_beside(engine)
+            || !self.follows_unfinished_hand_off(path, is_live, store)
         {
             self.on_unwant(engine, PROBE);
             return false;
@@ -68,7 +71,15 @@ impl Coordinator {
         self.members[&engine].has_had_room_beside || self.members.keys().any(|other| !taken.contains(other))
     }
 
-    fn follows_unfinished_hand_off(&self, path: &[u64], store: &CheckpointStore) -> bool {
+    /// Whether it is a block in which a command is running, as one is in each hand-off inside it.
+    fn has_its_places(&self, step: &Step, path: &[u64]) -> bool {
+        let Op::Scope { body, .. } = step.node.op else { return false };
+        let mut inside = (0..).zip(self.plans[&body].own_steps()).filter(|(_, it)| it.contents.has(Contents::HAND_OFF));
+        self.has_command_running_in(path) && inside.all(|(at, it)| self.has_its_places(it, &[path, &[at]].concat()))
+    }
+
+    /// For a `once` command, one that has its places doesn't count.
+    fn follows_unfinished_hand_off(&self, path: &[u64], is_live: bool, store: &CheckpointStore) -> bool {
         let levels =
             (1..=path.len()).map(|length| &path[..length]).filter(|it| !without_keys(&it[it.len() - 1..]).is_empty());
         levels.into_iter().any(|level| {
@@ -76,10 +87,11 @@ impl Coordinator {
                 return false;
             };
             upstream(plan, *own as usize).into_iter().any(|at| {
-                let contents = plan.steps[at].contents;
-                let has_finished =
-                    || store.checkpoints(&[around, &[at as u64]].concat()).last().is_some_and(|it| it.done);
-                contents.has(Contents::HAND_OFF) && !contents.has(Contents::LIVE) && !has_finished()
+                let (step, place) = (&plan.steps[at], [around, &[at as u64]].concat());
+                let contents = step.contents;
+                let has_finished = || store.checkpoints(&place).last().is_some_and(|it| it.done);
+                let is_placed = || !is_live && self.has_its_places(step, &place);
+                contents.has(Contents::HAND_OFF) && !contents.has(Contents::LIVE) && !has_finished() && !is_placed()
             })
         })
     }

@@ -427,6 +427,7 @@ impl Execution {
         let thawed = self.command(id).thawing.has_thawed();
         let begun = Begun {
             id: self.command(id).id,
+            path: self.node_path(id).into(),
             origin: self.origin(id).into(),
             waited: delays::waited(self, id).into(),
             once,

@@ -367,6 +367,7 @@ pub(crate) struct Ordinals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Begun {
     pub id: u64,
+    pub path: Box<[u64]>,
     pub origin: Box<crate::Origin>,
     pub waited: Box<[crate::Waited]>,
     /// Or `live`.

@@ -221,6 +221,27 @@ fn one_leaves_the_only_place_to_the_rest_of_its_input() {
 }
 
 #[test]
+fn one_starts_beside_a_producer_that_has_its_place() {
+    story(&format!(
+        r#"
+        let few = pool(size: 1, slots: 2)
+        let rows = exec(["rows", "prelude=900"], repeatable: true) on few
+        rows | {} on few | write("out")
+        "#,
+        deploy("0", ", beside: [rows]")
+    ))
+    .with(|it| it.weather.capacity = Some(1))
+    .tell(|run| {
+        run.keep_running("rows");
+        run.wait_ms(QUIET_MS);
+        assert_eq!([run.running("rows"), run.starts("deploy0")], [1, 1]);
+        run.let_exit("rows");
+        run.finish();
+        assert_no_root_failed(run, "");
+    });
+}
+
+#[test]
 fn a_reader_of_both_kinds_of_input_thaws_only_if_the_repeatable_command_does() {
     for (place, starts) in [("", 2), ("on engine()", 1)] {
         story(&format!(
