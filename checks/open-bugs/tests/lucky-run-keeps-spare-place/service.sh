@@ -1,0 +1,1 @@
+../../../helpers/port-service.sh
