@@ -53,10 +53,13 @@ const EXTENDED_MESSAGE_BYTES_MAX: usize = 2000;
 
 impl Coordinator {
     /// `log` is the name of the command, or of the step that it has reached. Its steps are logged under its attempt.
-    pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Begun>) {
+    pub(super) fn on_command_started(&mut self, engine: EngineId, log: &str, begun: Option<Box<Begun>>) {
         *self.log_attempt(log) += 1;
         let attempt = *self.log_attempt(log);
-        let Some(Begun { id, path, origin, waited, once, restarts, thawed, name, subject }) = begun else { return };
+        let Some(Begun { id, path, origin, waited, once, restarts, thawed, name, subject }) = begun.map(|it| *it)
+        else {
+            return;
+        };
         self.on_command_finished(engine, id, CommandEnding::Stopped, None, Default::default(), None);
         self.outbox.act(Action::Event(Event::CommandStarted {
             name: name.clone(),

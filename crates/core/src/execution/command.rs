@@ -436,7 +436,7 @@ impl Execution {
             name: self.node_name(id),
             subject,
         };
-        self.begin_log(id, Some(begun));
+        self.begin_log(id, Some(begun.into()));
     }
 
     fn note_end(&mut self, id: NodeId, outcome: &CommandOutcome) {
@@ -502,7 +502,7 @@ impl Execution {
         }
     }
 
-    fn begin_log(&mut self, id: NodeId, begun: Option<Begun>) {
+    fn begin_log(&mut self, id: NodeId, begun: Option<Box<Begun>>) {
         let (name, run) = (self.step_name(id), self.command(id));
         let step_of = (!run.steps.is_empty()).then_some(run.id);
         let (failed_step, retries) =

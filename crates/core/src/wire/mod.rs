@@ -641,7 +641,7 @@ pub(crate) enum ToRoot {
         /// An earlier one of those, whose failure will fail the run.
         failed_step: Option<String>,
         /// Unless it is a later step.
-        begun: Option<Begun>,
+        begun: Option<Box<Begun>>,
     },
     CommandFinished {
         id: u64,
