@@ -36,26 +36,17 @@ impl OwnedTree {
 
     /// A link isn't followed.
     pub fn look(&self, path: &Path) -> io::Result<Metadata> {
-        let lock = self.lock.as_ref().filter(|lock| lock.lock_shared().is_ok());
-        let seen = path.symlink_metadata();
-        lock.map_or(Ok(()), File::unlock)?;
-        self.again_if_denied(seen, path.parent().unwrap_or(path), || path.symlink_metadata())
+        self.read(path.parent().unwrap_or(path), |_| path.symlink_metadata())
     }
 
     /// Gives what `read` makes of this path. A file or a listing that it opens stays readable.
     pub fn read<T>(&self, path: &Path, read: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
-        self.again_if_denied(read(path), path, || read(path))
-    }
-
-    fn again_if_denied<T>(
-        &self,
-        first: io::Result<T>,
-        path: &Path,
-        again: impl Fn() -> io::Result<T>,
-    ) -> io::Result<T> {
+        let lock = self.lock.as_ref().filter(|lock| lock.lock_shared().is_ok());
+        let first = read(path);
+        lock.map_or(Ok(()), File::unlock)?;
         match first {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                self.while_open(path, again).unwrap_or(Err(error))
+                self.while_open(path, || read(path)).unwrap_or(Err(error))
             }
             outcome => outcome,
         }

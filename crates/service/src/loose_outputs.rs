@@ -165,7 +165,9 @@ fn append_from_disk(
     {
         return archive::append_link(archive, archive::header_of(&file), tar::EntryType::Link, name, &first);
     }
-    archive::append_own(archive, &file, name, tree.read(&source, |source| archive::open_own(source, &file))?)?;
+    // An ACL that is out of reach narrows the mode, and gives no error that would open the way to it.
+    let open = |source: &Path| source.symlink_metadata().and_then(|_| archive::open_own(source, &file));
+    archive::append_own(archive, &file, name, tree.read(&source, open)?)?;
     archive::check_unchanged(&file, &tree.look(&source)?)
 }
 

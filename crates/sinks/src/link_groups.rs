@@ -30,18 +30,24 @@ impl LinkGroups {
         (from, to): (Place, Prefix),
         mut record: Record,
     ) -> Result<Record> {
-        let Some(key) = key(&record) else { return Ok(record) };
+        let Some(keys) = keys(&record) else { return Ok(record) };
         // What was indexed may have been rolled back, and acknowledged records may have been lost.
         let anew =
             [Place::default(), from].into_iter().map(|end| Index { holders: Table::new(&root.folder.path), end });
         let mut indexes = self.0.take().into_iter().chain(anew.map(Box::new));
         self.0 = indexes.find_map(|mut index| index.reach(manifest, to).then_some(index));
-        let holder = self.0.as_ref().map_or(Ok(None), |index| index.holders.get(key))?;
-        if let Some(holder) = holder.filter(|&holder| holder < record.offset) {
+        let [holder, twin] = keys.map(|key| {
+            let first = self.0.as_ref().map_or(Ok(None), |index| index.holders.get(key));
+            first.map(|first| first.filter(|&first| first < record.offset))
+        });
+        if let Some(holder) = holder? {
             let (path, header) = (manifest::read_at(manifest, holder)?.header.path, &mut record.header);
             if path != header.path {
                 (header.layout.same_as, header.layout.has_content) = (Some(path), true);
             }
+        } else if twin?.is_some() {
+            // What it names is another source's file, which differs only in its time.
+            (record.header.layout.same_as, record.header.layout.has_content) = (None, false);
         }
         Ok(record)
     }
@@ -51,10 +57,10 @@ impl Index {
     /// Says whether it now covers exactly these records.
     fn reach(&mut self, manifest: &Staged, to: Prefix) -> bool {
         let note = |_, record: Record| {
-            if let Some(key) = key(&record)
-                && self.holders.get(key)?.is_none()
-            {
-                self.holders.insert(key, record.offset);
+            for key in keys(&record).into_iter().flatten() {
+                if self.holders.get(key)?.is_none() {
+                    self.holders.insert(key, record.offset);
+                }
             }
             Ok(true)
         };
@@ -62,9 +68,10 @@ impl Index {
     }
 }
 
-/// `None` unless it is one of several names, and has a body.
-fn key(Record { header, body, .. }: &Record) -> Option<u64> {
+/// With its time and without. `None` unless it is one of several names, and has a body.
+fn keys(Record { header, body, .. }: &Record) -> Option<[u64; 2]> {
     let is_linked = header.notes.has_other_names || header.layout.same_as.is_some();
     (header.kind == FileKind::File && is_linked && !header.lacks_content())
         .then(|| key_of(&(group_of(header), header.mode, body, &header.layout.holes)))
+        .map(|timeless| [key_of(&(timeless, header.notes.time)), timeless])
 }

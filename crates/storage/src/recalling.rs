@@ -45,7 +45,8 @@ pub fn recall_written(root: &Root) -> Result<()> {
             root.footprint.recall_written(&path);
             if gone.is_none() && folder_of(&path) != last {
                 last = folder_of(&path).into();
-                gone = (!last.exists()).then(|| last.clone());
+                let is_gone = last.metadata().is_err_and(|error| error.kind() != std::io::ErrorKind::PermissionDenied);
+                gone = is_gone.then(|| last.clone());
             }
         }
         Ok(())

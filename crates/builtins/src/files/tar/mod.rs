@@ -218,7 +218,8 @@ impl Stage for Tar {
             }
             None => {
                 let mut content = is_linked.then(blake3::Hasher::new);
-                let outline = postcard::to_stdvec(&(file.mode, &file.layout.holes)).unwrap_or_default();
+                let time = file.notes.time.filter(|_| self.keeps_times);
+                let outline = postcard::to_stdvec(&(file.mode, &file.layout.holes, time)).unwrap_or_default();
                 content.iter_mut().for_each(|content| _ = content.update(&outline));
                 self.held = Some(Held { file, body: Pile::default(), content });
             }
